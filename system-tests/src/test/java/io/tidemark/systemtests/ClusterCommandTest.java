@@ -177,6 +177,8 @@ class ClusterCommandTest {
         assertThat(Files.readAllLines(bundle.resolve("systemd/tidemark-node-1.service")))
                 .contains(
                         "User=risk",
+                        "RequiresMountsFor=/srv/risk/nodes/node-1",
+                        "RequiresMountsFor=/srv/risk/nodes/ledger-0-b/archive",
                         "ExecStart=/opt/tidemark/tidemark node --config /srv/risk/cluster.toml --id node-1");
         assertThat(Topology.read(bundle.resolve("cluster.toml")).processes()).hasSize(3);
     }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.Order;
+import io.tidemark.client.core.NodeProbe;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Reason;
@@ -15,6 +17,7 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.server.config.ClusterPlan;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,15 +49,31 @@ class HostRenameTest {
             var process = new NodeProcess(edited, edited.topology().getProcess(leader.process()));
             process.start(List.of(), List.of());
             try (var renamed = new TestCluster(edited)) {
-                TestCluster.waitUntil(
-                        "the new host leads",
-                        () -> renamed.awaitLeader("gateway-0").process().equals(leader.process()));
+                moveLeadership(renamed, leader.process());
 
                 assertThat(placeOrder(client, 2)).isEqualTo(Reason.NONE);
                 assertThatThrownBy(() -> process.start(List.of(), List.of()))
                         .as("a second start, which would overwrite the pid file")
                         .hasMessageContaining("is already running");
             }
+        }
+    }
+
+    /** Kills one of the other two nodes, so that a handover has one candidate even if that is slow or not preferred. */
+    private static void moveLeadership(TestCluster cluster, String process) throws Exception {
+        new LocalCluster(cluster.getDirectory()).awaitAllNodes(TestCluster.TIMEOUT);
+        List<NodeReport> peers = cluster.listNodes().stream()
+                .filter(node ->
+                        node.group().equals("gateway-0") && !node.process().equals(process))
+                .toList();
+        cluster.killNode(peers.get(0));
+        int survivor =
+                cluster.getDirectory().topology().getNode(peers.get(1).node()).id();
+        try (NodeProbe probe = cluster.getDirectory().openProbe()) {
+            TestCluster.waitUntil("the new host leads", () -> {
+                probe.requestHandover(survivor, Duration.ofSeconds(1));
+                return cluster.awaitLeader("gateway-0").process().equals(process);
+            });
         }
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ProcessConfig;
@@ -42,6 +43,8 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
             After=network-online.target tidemark.target
             # Restarts never stop, so the node returns when a full disk or a busy port is free again.
             StartLimitIntervalSec=0
+            # A node would take a directory whose volume is not mounted yet for an empty disk.
+            %7$s
 
             [Service]
             User=%2$s
@@ -112,7 +115,7 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
                 Files.createDirectories(copy.getParent());
                 Files.copy(file, copy, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
             }
-            writeUnits(Files.createDirectories(bundle.resolve("systemd")), topology, host.getValue());
+            writeUnits(Files.createDirectories(bundle.resolve("systemd")), cluster, host.getValue());
         }
     }
 
@@ -136,14 +139,30 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
         return files;
     }
 
-    private void writeUnits(Path directory, Topology topology, List<ProcessConfig> nodes) throws IOException {
+    /** A dependency covers every mount point above its path, so a shard's is on its archive. */
+    private String formatMountDependencies(ClusterDirectory cluster, ProcessConfig node) {
+        Topology topology = cluster.topology();
+        Stream<Path> replicaDirectories = topology.listReplicas(node).stream()
+                .map(replica -> topology.layout().getRole(replica.getGroup()) == Role.LEDGER
+                        ? replica.getArchiveDirectory()
+                        : replica.dataDirectory());
+        return Stream.concat(Stream.of(node.dataDirectory()), replicaDirectories)
+                .map(path -> path.startsWith(cluster.path())
+                        ? stateDirectory.resolve(cluster.path().relativize(path))
+                        : path)
+                .distinct()
+                .map(path -> "RequiresMountsFor=" + path)
+                .collect(Collectors.joining("\n"));
+    }
+
+    private void writeUnits(Path directory, ClusterDirectory cluster, List<ProcessConfig> nodes) throws IOException {
         for (Path unit : listServiceUnits(directory)) {
             Files.delete(unit);
         }
         List<String> unitNames = new ArrayList<>();
         for (ProcessConfig node : nodes) {
             String unitName = "tidemark-" + node.name() + ".service";
-            String javaOptions = String.join(" ", NodeJavaOptions.listOptions(topology, node));
+            String javaOptions = String.join(" ", NodeJavaOptions.listOptions(cluster.topology(), node));
             Files.writeString(
                     directory.resolve(unitName),
                     SERVICE_UNIT.formatted(
@@ -152,7 +171,8 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
                             javaOptions,
                             installDirectory,
                             stateDirectory,
-                            ClusterFiles.TOPOLOGY_FILE));
+                            ClusterFiles.TOPOLOGY_FILE,
+                            formatMountDependencies(cluster, node)));
             unitNames.add(unitName);
         }
         Files.writeString(directory.resolve("tidemark.target"), TARGET_UNIT.formatted(String.join(" ", unitNames)));

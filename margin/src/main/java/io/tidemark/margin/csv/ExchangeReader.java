@@ -15,6 +15,8 @@ import io.tidemark.margin.Spread;
 import io.tidemark.margin.csv.CsvReader.Column;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.InvalidInputException;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -77,6 +79,21 @@ public final class ExchangeReader {
         Path path = file.getPath(directory);
         if (!file.isOptional() || Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {
             CsvReader.read(path, file.getColumns(), body);
+        } else {
+            checkNoOtherLetterCase(path.getFileName().toString());
+        }
+    }
+
+    /** A directory from a system that ignores letter case would otherwise lose its limits or positions silently. */
+    private void checkNoOtherLetterCase(String expectedName) {
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(directory)) {
+            for (Path file : files) {
+                if (file.getFileName().toString().equalsIgnoreCase(expectedName)) {
+                    throw new InvalidInputException(file + ": the file must be named " + expectedName);
+                }
+            }
+        } catch (IOException error) {
+            throw new InvalidInputException(directory + ": cannot be listed: " + error, error);
         }
     }
 

@@ -40,6 +40,15 @@ class ExchangeReaderTest {
     }
 
     @Test
+    void optionalFileInAnotherLetterCaseIsRefusedInsteadOfIgnored() throws IOException {
+        Files.move(directory.resolve("limits.csv"), directory.resolve("Limits.CSV"));
+
+        assertThatThrownBy(() -> ExchangeReader.read(directory))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("Limits.CSV: the file must be named limits.csv");
+    }
+
+    @Test
     void readsBackWhatItWrites(@TempDir Path copy) throws IOException {
         Exchange exchange = ExchangeReader.read(directory);
         ExchangeWriter.write(exchange, copy);
