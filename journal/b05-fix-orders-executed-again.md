@@ -13,9 +13,8 @@ The engine first refuses each Logon as too low, but every attempt raised the gat
 
 - A replaced session keeps both sequence numbers, and continues when its client returns. Beyond 1,024 such sessions the oldest is
   removed, and its latest request time becomes the member's cutoff for the resent requests of new sessions.
-- A gateway cannot know that it was restored, so it watches for a client that is ahead: a Logout in response to the Logon, a
-  `NextExpectedMsgSeqNum` that is too high, a resent request before the client has requested reports that were never sent, or a first
-  resend request for messages that it has confirmed. Every resent request from before that moment gets a BusinessMessageReject.
+- A client that refuses the gateway's Logon, or whose `NextExpectedMsgSeqNum` is too high, is ahead. Every resent request from before that moment gets a BusinessMessageReject.
+- The first fix relied on such signs for a restore too, and failed: see [B95](b95-fix-restore-repeats-orders.md).
 
 `FixResentRequestTest` shows each case, and failed before. The script passes. A restore of real nodes was also run with QuickFIX/J and
 QuickFIX C++, with the gateway behind and ahead of the client's expected number: no order was repeated, and no fill was lost.
@@ -23,9 +22,6 @@ QuickFIX C++, with the gateway behind and ahead of the client's expected number:
 ## Cost and limits
 
 After a mismatch, an order that the client had only queued is refused too: never wrongly accepting wins over P29.
-
-The gateway needs one of the signs above. If every Logout of a refusing engine is lost until the gateway's numbers have caught up, a restore
-looks exactly like an outage in which the client queued orders, and those must be applied. A Logon with `141=Y` after a restore is always safe.
 
 ## Options that were dropped
 

@@ -6,6 +6,9 @@ import io.tidemark.protocol.wire.CloseDayEncoder;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resent request is applied if it is new, ignored if it has been answered, and refused if that is unknown. */
 class FixResentRequestTest extends GatewayFixture {
@@ -94,30 +97,79 @@ class FixResentRequestTest extends GatewayFixture {
         next.expectMessages("35=A", "35=2", "35=j|379=lost");
     }
 
-    @Test
-    void clientThatRestartedSinceTheBackupRepeatsNoOrder() {
-        long lostSeqNum = trader.nextSeqNum++;
+    /** The numbers show nothing, as when the client has restarted its sequence since the backup. */
+    @ParameterizedTest
+    @CsvSource({"TRADER, 60, 35=j", "UNKNOWN, 60, 35=j", "TRADER, 4, 150=0"})
+    void requestFromBeforeTheEndOfALongOutageIsNotApplied(
+            String senderCompId, int outageSeconds, String expectedField) {
+        String outageTime = trader.formatTime(1);
+        nowNs += Duration.ofSeconds(outageSeconds).toNanos();
+        applyEntry(Gateway::onLeaderChange);
+        advanceTime(Duration.ofSeconds(3));
+        runLedger();
+        var next = new FixTestConnection(this, MEMBER, senderCompId);
+        long firstSeqNum = senderCompId.equals("TRADER") ? trader.nextSeqNum : 1;
+        next.nextSeqNum = firstSeqNum + 2;
 
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.sendMessage("2", "7=3|16=0|");
-        next.resendOrder(lostSeqNum, "lost", next.formatTime(0));
+        next.sendLogon("").sendOrder("early", 1, "100");
+        next.resendOrder(firstSeqNum, "lost", outageTime);
+        next.resendOrder(firstSeqNum + 1, "queued", next.formatTime(0));
+        runLedger();
 
-        next.expectMessages("35=A", "35=2", "35=j|379=lost");
+        next.expectMessages("35=A", "35=2", expectedField, "150=0|11=queued", "150=0|11=early");
     }
 
     @Test
-    void clientThatHasNumbersOfUnsentReportsRepeatsNoOrder() {
-        FixTestConnection earlier = trader.reconnect().logOn("");
-        earlier.sendOrder("b", 1, "100");
-        earlier.completeLogout();
-        fillOrder(-2, 1, 100);
+    void interruptedFirstLogonLeavesTheQueuedOrdersValid() {
+        var first = new FixTestConnection(this, MEMBER, "NEW");
+        first.nextSeqNum = 2;
+        first.sendLogon("").disconnect();
+        first = first.reconnect().sendLogon("");
+        first.disconnect();
+
+        FixTestConnection next = first.reconnect().sendLogon("");
+        next.sendMessage("2", "7=2|16=0|");
+        next.resendOrder(1, "queued", firstOrderTime);
+
+        assertThat(next.readMessages()).last().asString().contains("|150=0|");
+    }
+
+    @Test
+    void confirmedReportsOfAnEarlierDayAreSkippedUntilTheClientHasCaughtUp() {
+        settleDay();
+        FixTestConnection interrupted = trader.reconnect().sendLogon("");
+        interrupted.sendMessage("2", "7=1|16=0|");
+        interrupted.disconnect();
+
+        FixTestConnection next = interrupted.reconnect().sendLogon("");
+        next.sendMessage("2", "7=2|16=2|");
+        next.sendMessage("2", "7=3|16=0|");
+
+        assertThat(next.resendRanges).hasSize(2).allMatch(range -> range.startsWith("5-"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void orderBeforeTheResendRequestOfARestartIsAppliedOnceLikeTheQueuedOne(int lostCount) {
+        settleDay();
+        String queueTime = trader.formatTime(0);
         advanceTime(Duration.ofMillis(1));
-        long lostSeqNum = earlier.nextSeqNum++;
+        trader.nextSeqNum += lostCount;
+        long logonSeqNum = trader.nextSeqNum;
 
-        FixTestConnection next = earlier.reconnect().sendLogon("");
-        next.resendOrder(lostSeqNum, "lost", next.formatTime(0));
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendOrder("early", 1, "100");
+        next.sendMessage("2", "7=1|16=0|");
+        next.resendOrder(1, "queued", queueTime);
+        next.sendGapFill(2, logonSeqNum + 1);
+        next.resendOrder(logonSeqNum + 1, "early", next.formatTime(0));
+        next.sendGapFill(logonSeqNum + 2, logonSeqNum + 3);
+        next.sendOrder("last", 1, "100");
 
-        next.expectMessages("35=A", "35=2", "35=j|379=lost");
+        assertThat(next.readMessages())
+                .filteredOn(message -> message.matches("35=[83j]\\|.*"))
+                .hasSize(3)
+                .allMatch(message -> message.contains("|150=0|"));
     }
 
     @Test
@@ -151,7 +203,7 @@ class FixResentRequestTest extends GatewayFixture {
         FixTestConnection next = trader.reconnect().sendLogon("");
         next.sendMessage("2", "7=1|16=0|");
         next.resendOrder(expectedSeqNum, "second", next.formatTime(0));
-        next.expectMessages("35=A", "35=2|7=" + expectedSeqNum, "35=2|7=1");
+        next.expectMessages("35=A", "35=2|7=" + expectedSeqNum, "35=1", "35=2|7=1");
         next.resendOrder(1, "first", next.formatTime(0));
         next.sendGapFill(2, expectedSeqNum);
         next.sendOrder("third", 1, "100");
@@ -167,7 +219,7 @@ class FixResentRequestTest extends GatewayFixture {
         next.sendMessage("2", "7=1|16=0|");
         next.resendOrder(1, "queued", next.formatTime(0));
 
-        next.expectMessages("35=A", "35=2|7=1", "150=0|11=queued");
+        next.expectMessages("35=A", "35=1", "35=2|7=1", "150=0|11=queued");
     }
 
     @Test

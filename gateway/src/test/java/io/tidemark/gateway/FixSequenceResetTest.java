@@ -96,9 +96,11 @@ class FixSequenceResetTest extends GatewayFixture {
         FixTestConnection next = trader.reconnect().logOn("");
 
         next.sendMessage("2", "7=1|16=0|");
+        next.sendGapFill(1, next.nextSeqNum);
+        next.answerTestRequests();
         next.sendMessage("2", "7=1|16=0|");
 
-        assertThat(next.resendRanges).containsExactly("5-7", "1-8");
+        assertThat(next.resendRanges).containsExactly("5-7", "1-9");
     }
 
     @Test

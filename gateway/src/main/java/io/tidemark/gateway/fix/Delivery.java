@@ -30,6 +30,9 @@ final class Delivery {
     /** Whether the client has neither confirmed a message nor requested a resend since its Logon. */
     boolean isNewConnection;
 
+    /** Whether the client is closing the gap before its Logon of a new day, and so gets no confirmed report. */
+    boolean skipsConfirmedReports;
+
     /** The connection that has ended with a Logout of the client, and may still respond to a TestRequest. */
     long logoutConnectionId = FixSession.NO_CONNECTION;
 
@@ -56,6 +59,7 @@ final class Delivery {
         confirmedSeqNum = Math.max(confirmedSeqNum, lastSeqNum);
         mayHaveGap = false;
         isNewConnection = false;
+        skipsConfirmedReports = false;
     }
 
     /** {@code nextSeqNum} is that of the first message that the new connection sends. */
@@ -63,6 +67,7 @@ final class Delivery {
         testRequestSeqNum = confirmedSeqNum;
         testRequestTimeNs = nowNs;
         isNewConnection = true;
+        skipsConfirmedReports = false;
         isAwaitingFirstMessage = true;
         mayHaveGap = hasUnconfirmedReports();
         logoutConnectionId = FixSession.NO_CONNECTION;
@@ -97,6 +102,7 @@ final class Delivery {
         output.writeBoolean(isAwaitingFirstMessage);
         output.writeBoolean(needsRenumbering);
         output.writeLong(minLogonSeqNum);
+        output.writeBoolean(skipsConfirmedReports);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -114,6 +120,7 @@ final class Delivery {
             isAwaitingFirstMessage = input.readBoolean();
             needsRenumbering = input.readBoolean();
             minLogonSeqNum = input.readLong();
+            skipsConfirmedReports = input.readBoolean();
         }
     }
 }

@@ -32,6 +32,7 @@ public final class FixAcceptor {
 
     private final SessionTable sessions = new SessionTable();
     private final FixSender sender = new FixSender();
+    private final Outages outages = new Outages();
     private final LongFunction<ConnectionListener> connections;
     private final Reports reports;
     private final OrderRequests orderRequests;
@@ -63,16 +64,18 @@ public final class FixAcceptor {
         eventRouter = new EventRouter(lookup, accountNames, reports);
         var resets = new SequenceResets(sender, sessions.archive);
         var resends = new Resends(resets, sender, connections);
-        lifecycle = new SessionLifecycle(sessions, resets, resends, sender, actions, connections);
+        lifecycle = new SessionLifecycle(sessions, resets, resends, outages, sender, actions, connections);
         protocol = new FixSessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, resends);
     }
 
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         sender.beginEntry(logTimeNs, wallTimeUs);
+        outages.beginEntry(wallTimeUs);
         waitingMessageBudget = WAITING_MESSAGES_PER_ENTRY;
     }
 
     public void onLeaderChange() {
+        outages.onLeaderChange();
         lifecycle.onLeaderChange();
     }
 
@@ -178,6 +181,7 @@ public final class FixAcceptor {
         orderRequests.writeSnapshot(output);
         sessions.archive.writeSnapshot(output);
         reports.writeSnapshot(output);
+        outages.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput snapshot) throws IOException {
@@ -186,5 +190,6 @@ public final class FixAcceptor {
         orderRequests.readSnapshot(snapshot);
         sessions.archive.readSnapshot(snapshot);
         reports.readSnapshot(snapshot);
+        outages.readSnapshot(snapshot);
     }
 }

@@ -43,6 +43,7 @@ final class FixSession {
     // On the client's clock.
     long lastSendingTimeUs = NO_TIME;
     long lastRequestTimeUs = NO_TIME;
+    private long lastRequestBeforeLogonUs = NO_TIME;
 
     /** A resent request with no later {@code OrigSendingTime} may have been applied before, and is not applied. */
     long resendCutoffTimeUs = NO_TIME;
@@ -53,6 +54,9 @@ final class FixSession {
     // When the sequence numbers last started at 1.
     int sequenceTradingDay = -1;
     long sequenceEpochDay;
+
+    /** Owned by {@link Outages}. */
+    long knownOutageCount;
 
     /** Owned by {@link SequenceResets}. */
     long resetChargeEndNs;
@@ -86,9 +90,15 @@ final class FixSession {
         resendCutoffTimeUs = Math.max(resendCutoffTimeUs, timeUs);
     }
 
-    /** Call this before the client is asked for numbers that the session may have applied, and after its Logon is recorded. */
+    /** Call this once {@link #lastSendingTimeUs} is that of the Logon. */
+    void recordLogon() {
+        inbound.recordLogon();
+        lastRequestBeforeLogonUs = Math.max(lastRequestTimeUs, Math.min(maxUntimedRequestTimeUs, lastSendingTimeUs));
+    }
+
+    /** Call this before the client is asked for numbers that the session may have applied before its Logon. */
     void refuseEarlierRequests() {
-        raiseResendCutoff(Math.max(lastRequestTimeUs, Math.min(maxUntimedRequestTimeUs, lastSendingTimeUs)));
+        raiseResendCutoff(lastRequestBeforeLogonUs);
     }
 
     /** The next Logon below the expected number counts as a restart of the client's sequence. */
@@ -132,6 +142,8 @@ final class FixSession {
         history.writeSnapshot(output);
         output.writeLong(lastRequestTimeUs);
         output.writeLong(maxUntimedRequestTimeUs);
+        output.writeLong(lastRequestBeforeLogonUs);
+        output.writeLong(knownOutageCount);
         Snapshots.writeEach(output, massCancels.entrySet(), entry -> {
             output.writeLong(entry.getKey());
             output.writeUTF(entry.getValue().clOrdId());
@@ -162,6 +174,8 @@ final class FixSession {
         if (Snapshots.getVersion(input) >= 4) {
             session.lastRequestTimeUs = input.readLong();
             session.maxUntimedRequestTimeUs = input.readLong();
+            session.lastRequestBeforeLogonUs = input.readLong();
+            session.knownOutageCount = input.readLong();
             Snapshots.readEach(
                     input,
                     () -> session.massCancels.put(input.readLong(), new MassCancel(input.readUTF(), input.readChar())));

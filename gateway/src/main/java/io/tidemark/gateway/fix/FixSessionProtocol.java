@@ -111,19 +111,10 @@ final class FixSessionProtocol {
             }
         }
         if (message.getType() != FIX44MsgTypes.Logon && session.isConnected()) {
-            onLogonAccepted(session, message, seqNum);
-        }
-    }
-
-    /** An engine that has a gap requests it first, and one that refuses the gateway's Logon sends only a Logout. */
-    private static void onLogonAccepted(FixSession session, InboundMessage message, long seqNum) {
-        Delivery delivery = session.delivery;
-        if (delivery.isAwaitingFirstMessage) {
-            delivery.isAwaitingFirstMessage = false;
-            delivery.needsRenumbering = false;
-            if (message.getType() != FIX44MsgTypes.ResendRequest) {
-                delivery.mayHaveGap &= delivery.firstUnsentSeqNum != 0;
-            } else if (seqNum > session.inbound.getExpectedSeqNum()) {
+            // An engine that refuses the gateway's Logon sends only a Logout.
+            session.delivery.isAwaitingFirstMessage = false;
+            session.delivery.needsRenumbering = false;
+            if (message.getType() == FIX44MsgTypes.ResendRequest && seqNum > session.inbound.getExpectedSeqNum()) {
                 // The request may have rewound the inbound sequence, and then ends its gap.
                 session.inbound.addWaitingMessage(seqNum, message.copyFields());
             }
@@ -178,6 +169,7 @@ final class FixSessionProtocol {
         if (!isAppliedOnArrival(message)) {
             applyMessage(session, message);
         }
+        session.inbound.skipAppliedNumbers();
     }
 
     private void applyMessage(FixSession session, InboundMessage message) {
@@ -267,8 +259,7 @@ final class FixSessionProtocol {
         boolean isResent = request.hasField(FIX44Tags.OrigSendingTime)
                 || (session.resendCutoffTimeUs != FixSession.NO_TIME && request.hasValue(FIX44Tags.PossDupFlag, "Y"));
         long timeUs = request.getEpochTimeUs(isResent ? FIX44Tags.OrigSendingTime : FIX44Tags.SendingTime);
-        // A client that resends before it has requested its own gap has other messages under those numbers.
-        if (!isResent || (timeUs > session.resendCutoffTimeUs && session.delivery.firstUnsentSeqNum == 0)) {
+        if (!isResent || timeUs > session.resendCutoffTimeUs) {
             session.lastRequestTimeUs = Math.max(session.lastRequestTimeUs, timeUs);
             return true;
         }
@@ -280,7 +271,7 @@ final class FixSessionProtocol {
                     session,
                     request,
                     BusinessRejectReasonValues.Other,
-                    "OrigSendingTime precedes a restart or mismatch of the sequence numbers, so the request may have been applied before");
+                    "OrigSendingTime precedes an outage of the gateway, or a restart or mismatch of the sequence numbers, so the request may have been applied before");
         }
         return false;
     }
@@ -301,9 +292,7 @@ final class FixSessionProtocol {
                 ? lastSentSeqNum
                 : Math.min(lastSentSeqNum, request.getInteger(FIX44Tags.EndSeqNo, firstSeqNum, FixLimits.MAX_SEQ_NUM));
         Delivery delivery = session.delivery;
-        if (delivery.isAwaitingFirstMessage
-                && delivery.firstUnsentSeqNum != 0
-                && firstSeqNum > delivery.firstUnsentSeqNum) {
+        if (delivery.isNewConnection && delivery.firstUnsentSeqNum != 0 && firstSeqNum > delivery.firstUnsentSeqNum) {
             onUnsentMessageSkipped(session);
         } else {
             resends.serveResendRequest(session, firstSeqNum, lastSeqNum);

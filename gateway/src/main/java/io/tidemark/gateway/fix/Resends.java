@@ -17,17 +17,17 @@ final class Resends {
     /** The connection skips evicted messages with a gap fill. A client cannot see that, so a News message says it. */
     void serveResendRequest(FixSession session, long firstSeqNum, long lastSeqNum) {
         Delivery delivery = session.delivery;
-        // An engine that restarted at 1 and got past the expected number would take confirmed reports for new ones.
-        boolean hasRestarted = firstSeqNum == 1 && delivery.isNewConnection && resets.hasDayChanged(session);
-        if (hasRestarted && delivery.isAwaitingFirstMessage) {
-            // It may have queued requests below the expected number.
-            session.refuseEarlierRequests();
-            session.inbound.rewindToFirstSeqNum();
-        } else if (firstSeqNum > 1 && firstSeqNum < delivery.confirmedSeqNum && delivery.isAwaitingFirstMessage) {
-            // The client lacks what it has confirmed, so its numbers are those of another sequence.
-            session.raiseResendCutoff(session.lastSendingTimeUs);
+        if (delivery.isNewConnection && resets.hasDayChanged(session)) {
+            // An engine that has restarted its sequence would take confirmed reports for new ones.
+            delivery.skipsConfirmedReports = true;
+            if (firstSeqNum == 1) {
+                // It may have queued requests below the expected number.
+                session.refuseEarlierRequests();
+                session.inbound.rewindToFirstSeqNum();
+            }
         }
-        long firstResentSeqNum = hasRestarted ? delivery.confirmedSeqNum + 1 : firstSeqNum;
+        long firstResentSeqNum =
+                delivery.skipsConfirmedReports ? Math.max(firstSeqNum, delivery.confirmedSeqNum + 1) : firstSeqNum;
         connections.apply(session.connectionId).onResendRequested(firstSeqNum, firstResentSeqNum, lastSeqNum);
         delivery.mayHaveGap &= lastSeqNum < delivery.lastReportSeqNum;
         delivery.isNewConnection = false;
@@ -39,5 +39,9 @@ final class Resends {
             delivery.testRequestSeqNum = delivery.confirmedSeqNum;
         }
         sender.sendGapNotice(session, firstResentSeqNum, lastSeqNum);
+        if (firstResentSeqNum > firstSeqNum) {
+            // The response ends the skipping.
+            sender.sendTestRequest(session);
+        }
     }
 }

@@ -36,8 +36,7 @@ final class SequenceResets {
 
     /** {@code logonSeqNum} is the number of the client's Logon. */
     void resetInboundSequence(FixSession session, long logonSeqNum) {
-        session.inbound.advanceTo(1);
-        session.inbound.clearGap();
+        session.inbound.resetSequence();
         recordSequenceStart(session);
         if (logonSeqNum == 1) {
             session.resendCutoffTimeUs = FixSession.NO_TIME;

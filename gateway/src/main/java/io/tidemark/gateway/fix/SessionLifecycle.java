@@ -22,6 +22,7 @@ final class SessionLifecycle {
     private final SessionTable sessions;
     private final SequenceResets resets;
     private final Resends resends;
+    private final Outages outages;
     private final FixSender sender;
     private final Queue<FixAction> actions;
     private final LongFunction<ConnectionListener> connections;
@@ -33,12 +34,14 @@ final class SessionLifecycle {
             SessionTable sessions,
             SequenceResets resets,
             Resends resends,
+            Outages outages,
             FixSender sender,
             Queue<FixAction> actions,
             LongFunction<ConnectionListener> connections) {
         this.sessions = sessions;
         this.resets = resets;
         this.resends = resends;
+        this.outages = outages;
         this.sender = sender;
         this.actions = actions;
         this.connections = connections;
@@ -196,10 +199,14 @@ final class SessionLifecycle {
         recordReceipt(session);
         attachConnection(session, connectionId, responseSeqNum);
         delivery.onLogon(sender.getLogTimeNs(), session.store.getNextSeqNum());
+        outages.onLogon(session, sendingTimeUs);
+        session.recordLogon();
         if (isReset) {
             resets.resetInboundSequence(session, seqNum);
             delivery.needsRenumbering = false;
-        } else if (session.inbound.getExpectedSeqNum() == 1 && !delivery.needsRenumbering) {
+        } else if (session.inbound.getExpectedSeqNum() == 1
+                && delivery.confirmedSeqNum == 0
+                && !delivery.needsRenumbering) {
             resets.recordSequenceStart(session);
         }
         // Until the client accepts the response, it may be continuing a sequence that the gateway does not have.

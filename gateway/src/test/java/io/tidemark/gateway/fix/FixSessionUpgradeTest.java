@@ -23,6 +23,7 @@ class FixSessionUpgradeTest {
                 Snapshots.openState(new DataInputStream(new ByteArrayInputStream(snapshot)), "session"),
                 new SessionPools());
         session.lastSendingTimeUs = LOGON_TIME_US;
+        session.recordLogon();
 
         new SequenceResets(new FixSender(), new ClOrdIdArchive()).resetInboundSequence(session, 30);
 
