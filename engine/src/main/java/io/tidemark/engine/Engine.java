@@ -222,6 +222,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         return requests.getNextRequestId(clientId);
     }
 
+    /** Returns the recent result of an applied mark, or null. */
+    public @Nullable Reason findResult(long clientId, long requestId) {
+        return requests.findResult(clientId, requestId);
+    }
+
     @Override
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         nowNs = logTimeNs;

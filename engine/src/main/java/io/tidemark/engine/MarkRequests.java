@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the marks that operators send to the engine, once each, and reports them to the change history. */
 final class MarkRequests {
@@ -52,6 +53,11 @@ final class MarkRequests {
         return deduplicator.getNextRequestId(clientId);
     }
 
+    @Nullable
+    Reason findResult(long clientId, long requestId) {
+        return deduplicator.findResult(clientId, requestId);
+    }
+
     /** Applies a {@code LoggedActor} or a {@code RequestBatch}. */
     void onCommand(DirectBuffer buffer, int offset, int length) {
         if (Messages.getTemplateId(buffer, offset) == LoggedActorDecoder.TEMPLATE_ID) {
@@ -63,7 +69,9 @@ final class MarkRequests {
                 Messages.wrapDecoder(new RequestBatchDecoder(), buffer, offset).clientId();
         deduplicator.applyBatch(buffer, offset, length, (requestId, batch, requestOffset) -> {
             SetMarkDecoder request = Messages.wrapDecoder(new SetMarkDecoder(), batch, requestOffset);
-            listener.onRequestResult(clientId, requestId, setMark(request));
+            Reason reason = setMark(request);
+            deduplicator.recordResult(clientId, requestId, reason);
+            listener.onRequestResult(clientId, requestId, reason);
         });
     }
 

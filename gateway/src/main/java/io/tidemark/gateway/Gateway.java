@@ -181,6 +181,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
             if (clientId < 0) {
                 fixAcceptor.onMassCancelConfirmed(clientId, requestId);
             } else {
+                deduplicator.recordResult(clientId, requestId, Reason.NONE);
                 listener.onRequestResult(clientId, requestId, Reason.NONE);
             }
         });
@@ -252,9 +253,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return leases.areAllHeld();
     }
 
-    /** Returns whether the gateway has rejected the excess of an overload within the last 10 s of log time. */
-    public boolean hasShedRecently() {
-        return shedder.hasShedRecently();
+    /** Returns whether the gateway has rejected the excess of {@code member} within the last 10 s of log time. */
+    public boolean hasShedRecently(int member) {
+        return shedder.hasShedRecently(member);
     }
 
     /** Returns the wall time of the latest entry. */
@@ -277,9 +278,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return deduplicator.canUseClientId(clientId, member);
     }
 
-    /** Returns the member that owns {@code clientId}, or -1 if it is unused. */
-    public int getClientOwner(long clientId) {
-        return deduplicator.getOwner(clientId);
+    /** Returns the recent result of an applied request that has no account event, or null. */
+    public @Nullable Reason findResult(long clientId, long requestId) {
+        return deduplicator.findResult(clientId, requestId);
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Rejects an order or a replace that needs a group which the leader's latest verdict names as overloaded. That precedes all other
@@ -25,8 +26,8 @@ final class LoadShedder {
     private final Admission admission;
     private final BitSet overloadedGroups = new BitSet();
 
-    /** A log time. It only advises the next leader, so it is not in the snapshot. */
-    private long recentUntilNs;
+    /** Log times, by member. It only advises the next leader, so it is not in the snapshot. */
+    private final Long2LongHashMap recentUntilNsByMember = new Long2LongHashMap(Long.MIN_VALUE);
 
     private long nowNs;
 
@@ -52,8 +53,8 @@ final class LoadShedder {
         return overloadedGroups.get(gateway);
     }
 
-    boolean hasShedRecently() {
-        return nowNs < recentUntilNs;
+    boolean hasShedRecently(int member) {
+        return nowNs < recentUntilNsByMember.get(member);
     }
 
     void onLeaderChange() {
@@ -72,7 +73,7 @@ final class LoadShedder {
                 || admission.isFirstClose(request, account)) {
             return false;
         }
-        recentUntilNs = nowNs + RECENT_DURATION_NS;
+        recentUntilNsByMember.put(account.member.index, nowNs + RECENT_DURATION_NS);
         admission.rejectRequest(request, account, Reason.OVERLOADED);
         return true;
     }

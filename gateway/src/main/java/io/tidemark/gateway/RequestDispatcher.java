@@ -1,5 +1,7 @@
 package io.tidemark.gateway;
 
+import static io.tidemark.protocol.RequestFields.hasValidEnums;
+
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
@@ -68,8 +70,12 @@ final class RequestDispatcher {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case NewOrderDecoder.TEMPLATE_ID -> {
-                request.readNewOrder(Messages.wrapDecoder(newOrder, buffer, offset));
-                submitRequest(clientId, requestId, newOrder.account());
+                if (hasValidEnums(Messages.wrapDecoder(newOrder, buffer, offset))) {
+                    request.readNewOrder(newOrder);
+                    submitRequest(clientId, requestId, newOrder.account());
+                } else {
+                    reportResult(clientId, requestId, Reason.INVALID_FIELD);
+                }
             }
             case ReplaceOrderDecoder.TEMPLATE_ID -> {
                 request.readReplace(Messages.wrapDecoder(replace, buffer, offset));
@@ -92,12 +98,22 @@ final class RequestDispatcher {
                             massCancel.contract(),
                             massCancel.side());
                     if (reason != null) {
-                        listener.onRequestResult(clientId, requestId, reason);
+                        reportResult(clientId, requestId, reason);
                     }
+                } else {
+                    reportResult(
+                            clientId,
+                            requestId,
+                            hasValidEnums(massCancel) ? Reason.UNKNOWN_MEMBER : Reason.INVALID_FIELD);
                 }
             }
             default -> throw Invariant.createViolation("a gateway cannot handle request template " + templateId);
         }
+    }
+
+    private void reportResult(long clientId, long requestId, Reason reason) {
+        deduplicator.recordResult(clientId, requestId, reason);
+        listener.onRequestResult(clientId, requestId, reason);
     }
 
     private void dispatchFromBatch(long requestId, DirectBuffer buffer, int offset) {
@@ -111,7 +127,7 @@ final class RequestDispatcher {
         request.requestId = requestId;
         if (account != null && !request.isReplace && retractedOrders.checkOrder(account, clientId, requestId)) {
             // The result of the mass cancel that replaces the order in the client's retransmissions.
-            listener.onRequestResult(clientId, requestId, Reason.UNKNOWN_CONTRACT);
+            reportResult(clientId, requestId, Reason.UNKNOWN_CONTRACT);
         } else if (account != null
                 && !shedder.tryShedRequest(request, account)
                 && !parkedRequests.decideOrPark(request, account)) {
@@ -122,8 +138,8 @@ final class RequestDispatcher {
     /** Returns the account, or null after answering the request. */
     private @Nullable AccountState resolveAccount(int accountIndex, long clientId, long requestId) {
         AccountState account = accounts.findAccount(accountIndex);
-        if (account == null && accountIndex != SessionProtocol.SKIPPED_OWNER) {
-            listener.onRequestResult(clientId, requestId, Reason.UNKNOWN_ACCOUNT);
+        if (account == null) {
+            reportResult(clientId, requestId, Reason.UNKNOWN_ACCOUNT);
         }
         return account;
     }

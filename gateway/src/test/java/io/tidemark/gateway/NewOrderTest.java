@@ -148,13 +148,11 @@ class NewOrderTest extends GatewayFixture {
     }
 
     @Test
-    void requestThatTheServerHasAnsweredIsSkipped() {
-        applyBatch(
-                CLIENT_ID,
-                Messages.encode(
-                        new CancelOrderEncoder(), request -> request.account(-1).orderId(1)));
+    void requestThatTheServerHasRefusedGetsOnlyItsResult() {
+        long requestId = sendCancel(-1, 1);
 
         expectEvents();
+        assertThat(results).isEqualTo(Map.of(requestId, Reason.UNKNOWN_ACCOUNT));
         assertThat(gateway.getNextRequestId(CLIENT_ID)).isEqualTo(CLIENT_ID + 1);
     }
 

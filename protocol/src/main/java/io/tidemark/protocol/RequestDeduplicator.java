@@ -2,6 +2,7 @@ package io.tidemark.protocol;
 
 import io.tidemark.protocol.base.KeyedHash;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replicated state that applies each request of a {@code RequestBatch} once, however often the client sends it.
@@ -50,6 +52,7 @@ public final class RequestDeduplicator {
     /** By {@link KeyedHash#mixValue} of the client id. */
     private final Long2ObjectHashMap<Client> clients = new Long2ObjectHashMap<>();
 
+    private final RecentResults results = new RecentResults();
     private long useCount;
 
     /** Applies a well-formed batch, unless it leaves a gap in the request ids or has another member's client id. */
@@ -73,6 +76,18 @@ public final class RequestDeduplicator {
     public long getNextRequestId(long clientId) {
         Client client = clients.get(KeyedHash.mixValue(clientId));
         return client == null ? clientId : client.nextRequestId;
+    }
+
+    /** Keeps the result of a request that has no account event. Does nothing for a client that sends no batches, or is evicted. */
+    public void recordResult(long clientId, long requestId, Reason reason) {
+        Client client = clients.get(KeyedHash.mixValue(clientId));
+        if (client != null) {
+            results.addResult(client.member, clientId, requestId, reason);
+        }
+    }
+
+    public @Nullable Reason findResult(long clientId, long requestId) {
+        return results.findResult(getOwner(clientId), clientId, requestId);
     }
 
     /** Returns the member that owns {@code clientId}, or -1 if it is unused or an operator's. */
@@ -105,6 +120,7 @@ public final class RequestDeduplicator {
             output.writeLong(client.nextRequestId);
             output.writeLong(client.lastUseNumber);
         });
+        results.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -113,6 +129,9 @@ public final class RequestDeduplicator {
             Client client = new Client(input.readLong(), input.readInt(), input.readLong(), input.readLong());
             clients.put(KeyedHash.mixValue(client.clientId), client);
         });
+        if (Snapshots.getVersion(input) >= 4) {
+            results.readSnapshot(input);
+        }
     }
 
     private Client getOrAddClient(long clientId, int member) {

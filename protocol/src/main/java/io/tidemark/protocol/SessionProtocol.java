@@ -24,7 +24,7 @@ public final class SessionProtocol {
     /** The longest that a client should stay silent. */
     public static final int CLIENT_HEARTBEAT_INTERVAL_MS = 1_000;
 
-    /** The account or member of a logged request that the node has refused, and that the gateway therefore skips. */
+    /** The account or member of a logged request that the node has refused, to which the gateway therefore only responds. */
     public static final int SKIPPED_OWNER = -1;
 
     private SessionProtocol() {}

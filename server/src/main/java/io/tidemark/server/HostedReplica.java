@@ -15,7 +15,6 @@ import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
-import io.tidemark.server.api.UserSessions;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.TokenEdits;
@@ -177,7 +176,8 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
     void startListeners() throws IOException {
         loop.getRouter().addReplica(config.id(), new AgentListener(agent, service.getReplica()));
         Worker worker = Worker.create("codec", agent);
-        var clients = new ClientRegistry(settings.topology(), config.id(), service, authenticator, worker, agent);
+        var clients = new ClientRegistry(
+                settings.topology(), config.id(), service, authenticator, worker, process.directoryExecutor(), agent);
         var nodeListener = resources.add(
                 new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients, process.inputBudget()));
         Replica<?> replica = service.getReplica();
@@ -224,7 +224,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                         config.getArchiveDirectory(),
                         process.certificateExpiry())
                 .addRoutes(router, settings.getMetricsAccess());
-        ApiRouter.addRoutes(router, resources.add(new UserSessions(settings.topology(), config, process.tlsContext())));
+        ApiRouter.addRoutes(router, process.apiContext(), config.address());
         StaticFiles.addRoutes(router);
         return router;
     }

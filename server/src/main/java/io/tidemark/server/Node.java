@@ -6,6 +6,8 @@ import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.server.api.ApiContext;
+import io.tidemark.server.api.UserSessions;
 import io.tidemark.server.config.Certificates;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
@@ -15,6 +17,7 @@ import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.HttpQuotas;
 import io.tidemark.server.loop.CorePinning;
+import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.Worker;
 import io.tidemark.server.peer.MessageRouter;
@@ -174,13 +177,17 @@ public final class Node implements AutoCloseable {
         OpeningAllocation opening = NodeSettings.createOpeningAllocation(topology, exchange);
         var memory = new MemoryBudget(topology, config, exchange, MemoryBudget.readOldGenerationLimit());
         InputBudget inputBudget = memory.createInputBudget();
+        NodeCredentials credentials = NodeCredentials.read(topology.nodeCredentialsFile());
         return new ProcessContext(
                 exchange,
                 opening,
                 memory,
                 inputBudget,
                 new HttpQuotas(inputBudget),
-                NodeCredentials.read(topology.nodeCredentialsFile()),
+                new ApiContext(
+                        resources.add(new UserSessions(topology, credentials.getApiMarker(), tlsContext, inputBudget))),
+                new FairExecutor(Worker.createExecutor("directory", 2)),
+                credentials,
                 new RevocationFile(topology.nodeCredentialsFile()),
                 tlsContext,
                 Optional.ofNullable(topology.tlsDirectory())

@@ -2,9 +2,11 @@ package io.tidemark.server;
 
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
+import io.tidemark.server.api.ApiContext;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.RevocationFile;
 import io.tidemark.server.http.HttpQuotas;
+import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.peer.SharedConnections;
 import java.time.Instant;
@@ -26,6 +28,8 @@ record ProcessContext(
         MemoryBudget memory,
         InputBudget inputBudget,
         HttpQuotas httpQuotas,
+        ApiContext apiContext,
+        FairExecutor directoryExecutor,
         NodeCredentials credentials,
         RevocationFile revocationFile,
         @Nullable SSLContext tlsContext,

@@ -21,10 +21,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLSocket;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -101,6 +103,61 @@ class FramedConnectionTest {
 
         assertThatThrownBy(() -> pollUntil(() -> false)).isInstanceOf(EOFException.class);
         assertThat(receivedFrames).extracting(frame -> frame.length).containsExactly(1, 30_000);
+    }
+
+    /** The padding moves the point within a record at which the socket becomes full. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 8_000, 16_000, 24_000})
+    void keyUpdateDoesNotStopTheInputWhileTheOutputIsBlocked(int paddingLength) throws Exception {
+        Path authority = ClusterFiles.getAuthorityFile(tlsDirectory);
+        try (var listener =
+                        ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                var peer = (SSLSocket) Tls.createClientContext(authority)
+                        .getSocketFactory()
+                        .createSocket(
+                                InetAddress.getLoopbackAddress(),
+                                listener.socket().getLocalPort())) {
+            sender = FramedConnection.accept(
+                    listener.accept(),
+                    Tls.createServerContext(authority, tlsDirectory.resolve("127.0.0.1.p12")),
+                    selector,
+                    LIMITS);
+            sender.attach(sender);
+            var emptyFrame = new byte[Integer.BYTES];
+            var firstWrite = new FutureTask<>(() -> {
+                peer.getOutputStream().write(emptyFrame);
+                return true;
+            });
+            new Thread(firstWrite).start();
+            pollUntil(() -> receivedFrames.size() == 1);
+            firstWrite.get();
+            sendZeros(paddingLength);
+            sender.flush();
+            do {
+                while (sender.canSend()) {
+                    sendZeros(1 << 20);
+                    sender.flush();
+                }
+            } while (pollSelected(200));
+            // A socket still takes bytes when it is too full to be selected.
+            for (int round = 0; round < 5; round++) {
+                sender.poll(this::onFrame);
+                while (sender.canSend()) {
+                    sendZeros(1 << 20);
+                    sender.flush();
+                }
+                pollSelected(50);
+            }
+
+            for (int updateCount = 1; updateCount <= 3; updateCount++) {
+                // In TLS 1.3 this sends a key update, and requests one.
+                peer.startHandshake();
+                peer.getOutputStream().write(emptyFrame);
+                int expectedCount = 1 + updateCount;
+                pollUntil(() -> receivedFrames.size() == expectedCount);
+            }
+            sender.close();
+        }
     }
 
     @Test

@@ -322,7 +322,12 @@ public final class SimulatedExchange {
                 leader -> role == Role.GATEWAY
                         ? new AdmissionControl(
                                         leader,
-                                        () -> getGateway(group).hasShedRecently(),
+                                        user -> IntStream.range(
+                                                        0,
+                                                        getGateway(group)
+                                                                .getReferenceData()
+                                                                .getMemberCount())
+                                                .anyMatch(getGateway(group)::hasShedRecently),
                                         group,
                                         layout.gatewayCount(),
                                         tuning)

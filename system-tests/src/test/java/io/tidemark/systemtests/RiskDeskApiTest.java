@@ -13,11 +13,13 @@ import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.api.ApiContext;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.api.UserSessions;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Router;
+import io.tidemark.server.loop.InputBudget;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.net.Socket;
@@ -89,7 +91,10 @@ class RiskDeskApiTest {
         }
         var router = new Router(token -> Optional.empty());
         Topology topology = cluster.getDirectory().topology();
-        ApiRouter.addRoutes(router, new UserSessions(topology, topology.nodes().get(0), null));
+        ApiRouter.addRoutes(
+                router,
+                new ApiContext(new UserSessions(topology, "", null, new InputBudget(1, 1))),
+                topology.nodes().get(0).address());
         StaticFiles.addRoutes(router);
         assertThat(router.listRoutes())
                 .filteredOn(route -> route.contains("/api/"))

@@ -2,6 +2,8 @@ package io.tidemark.cli.desk;
 
 import static io.tidemark.cli.desk.ApiClient.formatPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.tidemark.cli.CommandFailedException;
 import io.tidemark.protocol.admin.Principal;
@@ -12,6 +14,7 @@ import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.UserCredentials;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
@@ -70,10 +73,19 @@ abstract class TokenCommand extends ChangeCommand {
             throw rejection;
         }
         if (access.dataDirectory != null) {
-            Path credentialsFile = access.dataDirectory.resolve(ClusterFiles.USER_CREDENTIALS_FILE);
-            UserCredentials.read(credentialsFile)
-                    .withToken(new Principal(member, UserRole.MEMBER), token)
-                    .write(credentialsFile);
+            recordToken(
+                    access.dataDirectory.resolve(ClusterFiles.USER_CREDENTIALS_FILE),
+                    new Principal(member, UserRole.MEMBER),
+                    token);
+        }
+    }
+
+    /** Concurrent commands take turns. The lock has a file of its own, because each write replaces {@code credentialsFile}. */
+    private static synchronized void recordToken(Path credentialsFile, Principal user, String token)
+            throws IOException {
+        try (var lockFile = FileChannel.open(credentialsFile.resolveSibling(".credentials.lock"), CREATE, WRITE)) {
+            lockFile.lock();
+            UserCredentials.read(credentialsFile).withToken(user, token).write(credentialsFile);
         }
     }
 }

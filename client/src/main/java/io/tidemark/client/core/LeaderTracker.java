@@ -5,6 +5,7 @@ import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryDecoder;
 import io.tidemark.protocol.wire.DirectoryRequestEncoder;
+import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.NodeStatusDecoder;
 import java.io.IOException;
@@ -133,6 +134,9 @@ final class LeaderTracker {
         for (Replica replica : replicas) {
             replica.runTimers(nowNs);
         }
+        if (leader == null) {
+            checkTokenRefusals();
+        }
     }
 
     /** Asks the leader for its directory with the accounts. The request is sent once the connection has room. */
@@ -152,6 +156,26 @@ final class LeaderTracker {
 
     void close() {
         Stream.of(replicas).forEach(replica -> replica.connection.close());
+    }
+
+    /** One replica may have an outdated credentials file, so a token is invalid only if most refuse it and none accepts it. */
+    private void checkTokenRefusals() throws SessionRefusedException {
+        SessionRefusedException lastRefusal = null;
+        int refusalCount = 0;
+        for (Replica replica : replicas) {
+            IOException failure = replica.connection.getFailure();
+            if (failure == null) {
+                return;
+            }
+            if (failure instanceof SessionRefusedException refusal
+                    && refusal.getErrorCode() == ErrorCode.AUTHENTICATION_FAILED) {
+                lastRefusal = refusal;
+                refusalCount++;
+            }
+        }
+        if (lastRefusal != null && refusalCount > replicas.length / 2) {
+            throw lastRefusal;
+        }
     }
 
     private void updateAddresses(List<Endpoint> endpoints) {

@@ -19,7 +19,7 @@ public final class SessionRefusedException extends IOException {
         return errorCode;
     }
 
-    /** A failed authentication is not permanent, since a replica that is catching up may not know a new token. */
+    /** A failed authentication at one replica is not permanent, since its credentials file may lack a new token. */
     boolean isPermanent() {
         return switch (errorCode) {
             case IDLE_TIMEOUT, LIMIT_EXCEEDED, SESSION_REPLACED, AUTHENTICATION_FAILED -> false;

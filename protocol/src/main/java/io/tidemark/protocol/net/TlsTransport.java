@@ -27,6 +27,9 @@ final class TlsTransport extends Transport {
         return thread;
     });
 
+    /** Room for about 30 key updates while the socket is full. */
+    private static final int KEY_UPDATE_BYTES = 1 << 10;
+
     private final SSLEngine engine;
     private final int maxRecordLength;
     private final ByteBuffer emptyBuffer = ByteBuffer.allocate(0);
@@ -50,7 +53,9 @@ final class TlsTransport extends Transport {
         engine.setEnabledProtocols(new String[] {Tls.PROTOCOL});
         maxRecordLength = engine.getSession().getPacketBufferSize();
         encryptedInput = ByteBuffer.allocate(RECORDS_PER_BUFFER * maxRecordLength);
-        encryptedOutput = ByteBuffer.allocate(RECORDS_PER_BUFFER * maxRecordLength);
+        // The engine writes a key update only where a whole record fits, and reading waits for that. So data leaves
+        // such room.
+        encryptedOutput = ByteBuffer.allocate((RECORDS_PER_BUFFER + 1) * maxRecordLength + KEY_UPDATE_BYTES);
     }
 
     @Override
@@ -93,7 +98,7 @@ final class TlsTransport extends Transport {
             return;
         }
         do {
-            while (source.hasRemaining() && encryptedOutput.remaining() >= maxRecordLength) {
+            while (source.hasRemaining() && encryptedOutput.remaining() >= 2 * maxRecordLength + KEY_UPDATE_BYTES) {
                 encryptRecord(source);
             }
         } while (writeRecords() && source.hasRemaining());
@@ -113,7 +118,8 @@ final class TlsTransport extends Transport {
     public void setInterest(boolean isReading, boolean hasOutput) {
         if (!isAwaitingTask) {
             boolean isSocketFull = encryptedOutput.position() > 0;
-            boolean mustWriteFirst = isSocketFull && engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
+            boolean mustWriteFirst = encryptedOutput.remaining() < maxRecordLength
+                    && engine.getHandshakeStatus() == HandshakeStatus.NEED_WRAP;
             super.setInterest(isReading && !mustWriteFirst, isSocketFull || (hasOutput && !isHandshaking()));
         }
     }

@@ -11,6 +11,7 @@ import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.server.http.HttpCall;
 import io.tidemark.server.http.HttpException;
 import java.io.IOException;
@@ -22,11 +23,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An authenticated request with its user's session. Every parsing error names its parameter. */
-record ApiCall(HttpCall request, UserSession session) {
+record ApiCall(HttpCall request, UserSession session, Endpoint replicaAddress) {
     private static final int DEFAULT_ROW_LIMIT = 100;
 
     RiskDesk getDesk() throws IOException {
-        return session.getDesk();
+        return session.getDesk(replicaAddress);
     }
 
     String getPathParameter(String name) {
@@ -50,8 +51,8 @@ record ApiCall(HttpCall request, UserSession session) {
     void checkParameters(String... names) {
         for (String name : request.getQueryParameters().keySet()) {
             if (!List.of(names).contains(name)) {
-                throw new InvalidInputException("unknown query parameter " + Decimals.quote(name) + "; expected one of "
-                        + String.join(", ", names));
+                throw new InvalidInputException("unknown query parameter " + Decimals.quote(name)
+                        + (names.length == 0 ? "; expected none" : "; expected one of " + String.join(", ", names)));
             }
         }
     }

@@ -2,6 +2,7 @@ package io.tidemark.server.api;
 
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.http.HttpCall;
@@ -12,7 +13,7 @@ import java.io.UncheckedIOException;
 
 /**
  * Adds the routes under {@link #PREFIX}. Each class of request has its own concurrency limit, and a kill switch or
- * a cancel has none, so that no number of slow queries or withdrawals can delay it.
+ * an operator's cancel has none, so that no number of slow queries or withdrawals can delay it.
  */
 public final class ApiRouter {
     public static final String PREFIX = "/api/v1";
@@ -24,41 +25,58 @@ public final class ApiRouter {
         Response handleCall(ApiCall call) throws IOException;
     }
 
-    private final ConcurrencyLimit memberQueries =
-            new ConcurrencyLimit("queries of members", 8, /* isDividedAmongUsers= */ true);
-    private final ConcurrencyLimit deskQueries = new ConcurrencyLimit("queries", 24, /* isDividedAmongUsers= */ false);
-    private final ConcurrencyLimit changes = new ConcurrencyLimit("changes", 24, /* isDividedAmongUsers= */ false);
     private final Router router;
-    private final UserSessions sessions;
+    private final ApiContext context;
+    private final Endpoint replicaAddress;
 
-    private ApiRouter(Router router, UserSessions sessions) {
+    private ApiRouter(Router router, ApiContext context, Endpoint replicaAddress) {
         this.router = router;
-        this.sessions = sessions;
+        this.context = context;
+        this.replicaAddress = replicaAddress;
     }
 
-    public static void addRoutes(Router router, UserSessions sessions) {
-        var api = new ApiRouter(router, sessions);
+    /** {@code replicaAddress} is the binary port of the replica that {@code router} belongs to. */
+    public static void addRoutes(Router router, ApiContext context, Endpoint replicaAddress) {
+        var api = new ApiRouter(router, context, replicaAddress);
         QueryRoutes.addRoutes(api);
         ArchiveRoutes.addRoutes(api);
         ChangeRoutes.addRoutes(api);
         ListingRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);
-        new OverviewRoutes(sessions.getTopology()).addRoutes(api);
+        new OverviewRoutes(context.sessions.getTopology()).addRoutes(api);
     }
 
     void addQuery(String path, Access access, Operation operation) {
         router.addRoute("GET", PREFIX + path, access, request -> {
             boolean isMember = request.getPrincipal().role() == UserRole.MEMBER;
-            return runWithinLimit(isMember ? memberQueries : deskQueries, request, operation);
+            return runWithinLimit(isMember ? context.memberQueries : context.deskQueries, request, operation);
         });
     }
 
     void addChange(String method, String path, Operation operation) {
-        router.addRoute(method, PREFIX + path, Access.OPERATOR, request -> runWithinLimit(changes, request, operation));
+        router.addRoute(
+                method,
+                PREFIX + path,
+                Access.OPERATOR,
+                request -> runWithinLimit(context.changes, request, refuseParameters(operation)));
     }
 
     void addUrgentChange(String method, String path, Access access, Operation operation) {
-        router.addRoute(method, PREFIX + path, access, request -> runOperation(request, operation));
+        router.addRoute(
+                method,
+                PREFIX + path,
+                access,
+                request -> request.getPrincipal().role() == UserRole.MEMBER
+                        ? runWithinLimit(context.memberCancels, request, refuseParameters(operation))
+                        : runOperation(request, refuseParameters(operation)));
+    }
+
+    /** No change has a query parameter, and one such as {@code dry_run} must not be ignored. */
+    private static Operation refuseParameters(Operation operation) {
+        return call -> {
+            call.checkParameters();
+            return operation.handleCall(call);
+        };
     }
 
     private Response runWithinLimit(ConcurrencyLimit limit, HttpCall request, Operation operation) {
@@ -76,8 +94,10 @@ public final class ApiRouter {
 
     private Response runOperation(HttpCall request, Operation operation) {
         try {
-            return sessions.runAction(
-                    request.getToken(), session -> operation.handleCall(new ApiCall(request, session)));
+            return context.sessions.runAction(
+                    request.getToken(),
+                    request.getPrincipal(),
+                    session -> operation.handleCall(new ApiCall(request, session, replicaAddress)));
         } catch (IOException | UncheckedIOException error) {
             return Response.createError(HTTP_UNAVAILABLE, String.valueOf(error.getMessage()));
         }

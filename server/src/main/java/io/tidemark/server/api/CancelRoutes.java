@@ -29,7 +29,7 @@ public final class CancelRoutes {
         if (!new CancelRequest.CancelAll(member, null).isAllowedFor(principal)) {
             throw new HttpException(HTTP_FORBIDDEN, principal + " may not cancel the orders of this member");
         }
-        call.checkParameters();
+
         String account = call.readBody(CancelAllBody.class).account();
         return Response.createJson(HTTP_OK, call.getDesk().cancelAllOrders(member, account));
     }

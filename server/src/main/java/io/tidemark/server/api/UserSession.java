@@ -32,9 +32,11 @@ final class UserSession implements AutoCloseable {
         this.nodeAddresses = nodeAddresses;
     }
 
-    synchronized RiskDesk getDesk() throws IOException {
+    /** A new client reads the directory from {@code seed}. */
+    synchronized RiskDesk getDesk(Endpoint seed) throws IOException {
         if (client == null || client.isClosed()) {
-            client = OperatorClient.connect(config);
+            client = OperatorClient.connect(
+                    ClientConfig.create(List.of(seed), config.tokens()).withTls(config.tlsContext()));
         }
         return new RiskDesk(client);
     }

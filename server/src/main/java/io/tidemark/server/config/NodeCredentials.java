@@ -73,6 +73,11 @@ public final class NodeCredentials {
         return peerSecret.getBytes(UTF_8);
     }
 
+    /** Returns the secret that a node's HTTP API adds to a user's token. It grants no access, and reveals nothing about the peer secret. */
+    public String getApiMarker() {
+        return Tokens.hashToken("api session of " + peerSecret);
+    }
+
     public Set<String> getTokenHashes() {
         return Collections.unmodifiableSet(usersByTokenHash.keySet());
     }

@@ -57,7 +57,7 @@ final class AuthenticatedConnection implements Poller {
     private long nextHeartbeatNs;
     private boolean isStatusDue;
     private boolean isConfirmingLeadership;
-    private boolean isClosed;
+    private volatile boolean isClosed;
 
     AuthenticatedConnection(
             ClientRegistry registry,
@@ -118,6 +118,10 @@ final class AuthenticatedConnection implements Poller {
         return identity;
     }
 
+    long getQueuedEventBytes() {
+        return session == null ? 0 : session.getQueuedByteCount();
+    }
+
     boolean hasSession(long clientId) {
         return session != null && sessionClientId == clientId;
     }
@@ -169,7 +173,8 @@ final class AuthenticatedConnection implements Poller {
             case DirectoryRequestDecoder.TEMPLATE_ID -> {
                 var request = wrapFrame(new DirectoryRequestDecoder(), buffer, offset, length);
                 pendingCallCount++;
-                registry.encodeDirectory(identity, request.omitAccountsRaw() == Flag.TRUE.value(), this::finishCall);
+                registry.encodeDirectory(
+                        identity, request.omitAccountsRaw() == Flag.TRUE.value(), () -> isClosed, this::finishCall);
             }
             case AdminCallDecoder.TEMPLATE_ID -> onAdminCall(buffer, offset, length);
             case HandoverRequestDecoder.TEMPLATE_ID -> {

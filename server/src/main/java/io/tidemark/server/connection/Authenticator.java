@@ -26,6 +26,7 @@ public final class Authenticator {
             "this replica cannot check the token, because it may be behind its group or the ledger; try again, or use another";
 
     private final RoleService service;
+    private final String apiMarkerHash;
     private NodeCredentials credentials;
     private TokenReplicator replicator;
     private @Nullable TokenRegistry observedRegistry;
@@ -35,6 +36,7 @@ public final class Authenticator {
     public Authenticator(NodeCredentials credentials, TokenEdits edits, RoleService service) {
         this.credentials = credentials;
         this.service = service;
+        apiMarkerHash = Tokens.hashToken(credentials.getApiMarker());
         replicator = new TokenReplicator(service, credentials, edits);
     }
 
@@ -69,7 +71,7 @@ public final class Authenticator {
      * command. No command changes the token of an operator or a read-only user, who need a replica most when its group is down.
      */
     public CompletableFuture<Boolean> confirmState(List<String> tokens) {
-        List<String> hashes = tokens.stream().map(Tokens::hashToken).toList();
+        List<String> hashes = hashUserTokens(tokens);
         if (hashes.stream().anyMatch(this::isRevoked)
                 || hashes.stream()
                         .map(this::findPrincipal)
@@ -90,7 +92,7 @@ public final class Authenticator {
     }
 
     Identity authenticateLogon(List<String> tokens) throws ProtocolViolationException {
-        List<String> hashes = tokens.stream().map(Tokens::hashToken).toList();
+        List<String> hashes = hashUserTokens(tokens);
         List<Principal> principals = new ArrayList<>();
         BitSet members = new BitSet();
         for (String hash : hashes) {
@@ -111,7 +113,7 @@ public final class Authenticator {
         int primaryMember = members.isEmpty()
                 ? Identity.NO_MEMBER
                 : service.getReferenceData().requireMember(principals.get(0).name());
-        return new Identity(List.copyOf(principals), hashes, members, primaryMember);
+        return new Identity(List.copyOf(principals), hashes, members, primaryMember, hashes.size() < tokens.size());
     }
 
     /** Returns false once one of the identity's tokens has been replaced or removed. */
@@ -123,6 +125,12 @@ public final class Authenticator {
             }
         }
         return true;
+    }
+
+    /** Omits the marker that follows the token of an API session. */
+    private List<String> hashUserTokens(List<String> tokens) {
+        List<String> hashes = tokens.stream().map(Tokens::hashToken).toList();
+        return hashes.size() == 2 && hashes.get(1).equals(apiMarkerHash) ? hashes.subList(0, 1) : hashes;
     }
 
     private boolean isRevoked(String hash) {

@@ -111,9 +111,11 @@ public final class ClientConnection implements FrameHandler, Poller {
         return authenticated == null ? null : authenticated.getIdentity().getPrimaryPrincipal();
     }
 
-    /** Returns the heap that unanswered calls and queued replies take. */
+    /** Returns the heap that unanswered calls, queued replies and regenerated events take. */
     public long getRetainedBytes() {
-        return InputBudget.BYTES_PER_REQUEST_BYTE * pendingCallBytes + output.getQueuedByteCount();
+        return InputBudget.BYTES_PER_REQUEST_BYTE * pendingCallBytes
+                + output.getQueuedByteCount()
+                + (authenticated == null ? 0 : authenticated.getQueuedEventBytes());
     }
 
     /** A call continues after its connection has closed. */

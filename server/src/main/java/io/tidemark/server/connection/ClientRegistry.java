@@ -8,6 +8,7 @@ import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.ThrottledLog;
 import io.tidemark.server.loop.Worker;
@@ -21,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
@@ -37,7 +40,9 @@ public final class ClientRegistry implements Poller {
     private final int idleTimeoutMs;
     private final RoleService service;
     private final Authenticator authenticator;
-    private final Worker worker;
+    private final Executor loop;
+    private final FairExecutor codecExecutor;
+    private final FairExecutor directoryExecutor;
     private final NanoClock clock;
     private final StatusReporter statusReporter;
     private final ThrottledLog violationLog;
@@ -46,20 +51,26 @@ public final class ClientRegistry implements Poller {
     private long checkedTokenVersion;
     private long protocolErrorCount;
 
-    /** {@code worker} encodes directories and the JSON of admin calls. */
+    /**
+     * {@code worker} handles the JSON of admin calls. The replicas of a process share {@code directoryExecutor}, because a directory
+     * can take tens of megabytes.
+     */
     public ClientRegistry(
             Topology topology,
             int node,
             RoleService service,
             Authenticator authenticator,
             Worker worker,
+            FairExecutor directoryExecutor,
             NanoClock clock) {
         this.topology = topology;
         addresses = new CurrentAddresses(topology);
         this.node = node;
         this.service = service;
         this.authenticator = authenticator;
-        this.worker = worker;
+        loop = worker.loop();
+        codecExecutor = new FairExecutor(worker.background());
+        this.directoryExecutor = directoryExecutor;
         this.clock = clock;
         idleTimeoutMs = topology.tuning().getInt(Setting.CLIENT_IDLE_TIMEOUT_MS);
         statusReporter = new StatusReporter(service);
@@ -106,7 +117,9 @@ public final class ClientRegistry implements Poller {
     AuthenticatedConnection logOn(ClientConnection parent, ClientOutput output, List<String> tokens)
             throws ProtocolViolationException {
         Identity identity = authenticator.authenticateLogon(tokens);
-        checkConnectionLimits(identity);
+        if (!identity.isApiSession()) {
+            checkConnectionLimits(identity);
+        }
         output.sendReply(output.beginReply(new LogonAcceptedEncoder())
                 .clusterId(topology.clusterId())
                 .group(ReplicaIds.getGroup(node))
@@ -137,11 +150,14 @@ public final class ClientRegistry implements Poller {
         }
     }
 
-    void encodeDirectory(Identity identity, boolean omitsAccounts, Consumer<byte[]> replySink) {
-        worker.submit(
-                new DirectoryWriter(topology, addresses, service.getReferenceData(), identity, omitsAccounts)
-                        ::encodeDirectory,
-                replySink);
+    /** {@code isClosed} is called on another thread. */
+    void encodeDirectory(
+            Identity identity, boolean omitsAccounts, BooleanSupplier isClosed, Consumer<byte[]> replySink) {
+        var writer = new DirectoryWriter(topology, addresses, service.getReferenceData(), identity, omitsAccounts);
+        // A cancel-all starts with a short directory, which must not wait behind the same user's long ones.
+        directoryExecutor
+                .createWorker(List.of(identity.getPrimaryPrincipal(), omitsAccounts), loop)
+                .submit(() -> isClosed.getAsBoolean() ? new byte[0] : writer.encodeDirectory(), replySink);
     }
 
     void startAdminCall(
@@ -149,7 +165,7 @@ public final class ClientRegistry implements Poller {
         UnaryOperator<byte[]> resultFilter = result -> PreviousResults.removeNewFields(schemaVersion, json, result);
         new AdminCall(
                         service,
-                        worker,
+                        codecExecutor.createWorker(identity.getPrimaryPrincipal(), loop),
                         clock,
                         identity,
                         () -> authenticator.isValid(identity),
@@ -169,11 +185,13 @@ public final class ClientRegistry implements Poller {
         violationLog.logWarning("closing the connection of client {}: {}", remoteAddress, message);
     }
 
-    /** Members and the other roles are counted separately, so that members cannot lock the operators out. */
+    /** Members and the other roles are counted separately, so that members cannot lock the operators out. The
+     * sessions of the nodes' HTTP API are not counted: a user has one for each process, whatever it does.
+     */
     private void checkConnectionLimits(Identity identity) throws ProtocolViolationException {
         List<Identity> sameKind = connections.stream()
                 .map(AuthenticatedConnection::getIdentity)
-                .filter(other -> other.isMember() == identity.isMember())
+                .filter(other -> !other.isApiSession() && other.isMember() == identity.isMember())
                 .toList();
         checkLimit(Setting.MAX_CONNECTIONS, sameKind.size());
         checkLimit(

@@ -2,10 +2,12 @@ package io.tidemark.server.events;
 
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.Worker;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +40,7 @@ public final class EventStream {
     private final EventRing ring;
     private final EventArchive archive;
     private final Worker worker;
+    private final FairExecutor archiveExecutor;
     private final Supplier<BooleanSupplier> repairStarter;
     private final EventBatchWriter batch = new EventBatchWriter();
 
@@ -56,6 +59,7 @@ public final class EventStream {
         this.ring = ring;
         this.archive = archive;
         this.worker = worker;
+        archiveExecutor = new FairExecutor(worker.background());
     }
 
     public Subscription subscribe(
@@ -82,7 +86,8 @@ public final class EventStream {
         private boolean isArchiveReader;
         private boolean isAwaitingChunk;
         private boolean needsOversizeChunk;
-        private boolean isClosed;
+        private volatile boolean isClosed;
+        private long queuedByteCount;
 
         private Subscription(
                 long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
@@ -98,6 +103,7 @@ public final class EventStream {
         public long poll(long nowNs) {
             while (!chunkFrames.isEmpty() && sink.canSend()) {
                 byte[] frame = chunkFrames.remove();
+                queuedByteCount -= frame.length;
                 sink.send(new UnsafeBuffer(frame), 0, frame.length);
             }
             if (isAwaitingChunk || !sink.canSend()) {
@@ -109,6 +115,11 @@ public final class EventStream {
             leaveArchive();
             sendFromRing(nowNs);
             return position < ring.getEndPosition() && sink.canSend() ? nowNs : NO_DEADLINE;
+        }
+
+        /** Returns the length of the regenerated frames that wait for the client. */
+        public long getQueuedByteCount() {
+            return queuedByteCount;
         }
 
         /** Returns whether the next event has left the ring, so that {@link #poll} would read the archive. */
@@ -175,7 +186,13 @@ public final class EventStream {
             isAwaitingChunk = true;
             long firstPosition = position;
             int maxByteCount = chunkBytes;
-            worker.submit(() -> archive.readChunk(firstPosition, memberFilter, maxByteCount), this::onChunk);
+            archiveExecutor
+                    .createWorker(user, worker.loop())
+                    .submit(
+                            () -> isClosed
+                                    ? new EventChunk(List.of(), firstPosition, /* isGap= */ false)
+                                    : archive.readChunk(firstPosition, memberFilter, maxByteCount),
+                            this::onChunk);
             return NO_DEADLINE;
         }
 
@@ -192,6 +209,7 @@ public final class EventStream {
             } else if (chunk.nextPosition() > position) {
                 needsOversizeChunk = false;
                 chunkFrames.addAll(chunk.frames());
+                queuedByteCount += chunk.countBytes();
                 position = chunk.nextPosition();
                 sentPosition = position;
                 earliestArchiveReadNs = 0;

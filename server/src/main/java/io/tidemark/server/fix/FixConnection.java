@@ -153,9 +153,11 @@ public final class FixConnection implements ConnectionListener {
 
     /** Ends the session, unless the acceptor has. The output stays to be written. */
     public void close() {
-        if (user != null && hasSubmittedLogon && !isClosing) {
+        if (user != null && !isClosing) {
             user.gate().close();
-            service.removeFixConnection(id);
+            if (hasSubmittedLogon) {
+                service.removeFixConnection(id);
+            }
         }
         isClosing = true;
         sessionOutput = null;

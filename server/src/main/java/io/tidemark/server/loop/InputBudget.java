@@ -52,6 +52,11 @@ public final class InputBudget {
         return new Reservation(remoteAddress, evictionHandler);
     }
 
+    /** Returns the bytes to reserve for {@code connectionCount} connections that hold {@code connectionBytes} each. */
+    public long computeCharge(int connectionCount, long connectionBytes) {
+        return connectionCount * Math.max(connectionBytes, minConnectionBytes);
+    }
+
     public synchronized long getReservedBytes() {
         return unauthenticated.reservedBytes + authenticated.reservedBytes;
     }

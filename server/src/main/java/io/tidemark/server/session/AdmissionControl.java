@@ -14,7 +14,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -64,11 +64,14 @@ public final class AdmissionControl {
     /** That period grows by this multiple of the outage, in which a gateway at 80% of its capacity applies the backlog. */
     private static final int CATCH_UP_FACTOR = 4;
 
+    /** A rejection costs at least this part of an order. */
+    private static final int EXCESS_COST_DIVISOR = 6;
+
     private static final int MIN_WINDOW_DIVISOR = 4;
     private static final long USAGE_HALF_LIFE_NS = MILLISECONDS.toNanos(100);
 
     private final Replica<?> replica;
-    private final BooleanSupplier hasShedRecently;
+    private final Predicate<Principal> hasShedRecently;
     private final VerdictWriter verdictWriter;
     private final int group;
     private final int exclusiveWindow;
@@ -85,7 +88,7 @@ public final class AdmissionControl {
     private long term;
     private Outage outage = new Outage(0, 0);
     private long catchUpEndNs;
-    private boolean isOverloadInherited;
+
     private long sharedUntilNs = Long.MIN_VALUE;
     private long pacedUntilNs = Long.MIN_VALUE;
     private long nextPacedNs = Long.MIN_VALUE;
@@ -96,11 +99,12 @@ public final class AdmissionControl {
     // These decay with USAGE_HALF_LIFE_NS.
     private long usagePeriod;
     private long recentAdmittedCount;
+    private long recentExcessCount;
     private int recentUserCount;
 
     /** {@code replica} belongs to the gateway {@code group}, and {@code hasShedRecently} asks its state machine. */
     public AdmissionControl(
-            Replica<?> replica, BooleanSupplier hasShedRecently, int group, int gatewayCount, Tuning tuning) {
+            Replica<?> replica, Predicate<Principal> hasShedRecently, int group, int gatewayCount, Tuning tuning) {
         this.replica = replica;
         this.hasShedRecently = hasShedRecently;
         this.group = group;
@@ -114,7 +118,7 @@ public final class AdmissionControl {
     /** Returns the gate of a new connection of {@code principal}. */
     public CommandGate openGate(Principal principal) {
         return new Gate(usersByPrincipal.computeIfAbsent(principal, unused -> {
-            var user = new User(new BackPressureTimer(maxBurstCount));
+            var user = new User(principal, new BackPressureTimer(maxBurstCount));
             users.add(user);
             return user;
         }));
@@ -144,7 +148,7 @@ public final class AdmissionControl {
 
     /** The users with at most half of an even share cause at most half of the load, so they need not wait. */
     private boolean isHeavy(User user) {
-        return 2 * user.recentCount * recentUserCount > recentAdmittedCount;
+        return 2 * user.recentCount * recentUserCount > recentAdmittedCount + recentExcessCount / EXCESS_COST_DIVISOR;
     }
 
     private void chargePacing(int requestCount, long nowNs) {
@@ -171,12 +175,13 @@ public final class AdmissionControl {
         user.termAppliedCount = 0;
         if (term != user.term) {
             term = user.term;
-            isOverloadInherited = hasShedRecently.getAsBoolean();
+
             outage = replica.getOutage(nowNs);
             long extensionNs = CATCH_UP_FACTOR * Math.min(outage.getDurationNs(), CATCH_UP_DURATION_NS);
             catchUpEndNs = Math.max(nowNs, outage.endNs() + extensionNs) + CATCH_UP_DURATION_NS;
         }
-        if (isOverloadInherited && nowNs < catchUpEndNs) {
+        user.isOverloadInherited = nowNs < catchUpEndNs && hasShedRecently.test(user.principal);
+        if (user.isOverloadInherited) {
             user.timer.startOverload(nowNs);
         }
     }
@@ -189,6 +194,7 @@ public final class AdmissionControl {
         long shift = Math.min(Math.abs(period - usagePeriod), Long.SIZE - 1);
         usagePeriod = period;
         recentAdmittedCount >>= shift;
+        recentExcessCount >>= shift;
         recentUserCount = 0;
         for (int index = 0; index < users.size(); index++) {
             users.get(index).recentCount >>= shift;
@@ -197,10 +203,12 @@ public final class AdmissionControl {
     }
 
     private static final class User {
+        final Principal principal;
         final BackPressureTimer timer;
         final ConnectionTurns turns = new ConnectionTurns();
         long term;
         long termAppliedCount;
+        boolean isOverloadInherited;
 
         /** Over all connections, without excess. The command that fills the window may exceed it. */
         long inFlightCount;
@@ -208,7 +216,8 @@ public final class AdmissionControl {
         /** With excess. */
         long recentCount;
 
-        User(BackPressureTimer timer) {
+        User(Principal principal, BackPressureTimer timer) {
+            this.principal = principal;
             this.timer = timer;
         }
     }
@@ -269,7 +278,7 @@ public final class AdmissionControl {
 
         @Override
         public long getRequestLimit() {
-            boolean isSlowStart = SlowStart.isActive(outage, lastRequestNs) && !isOverloadInherited;
+            boolean isSlowStart = SlowStart.isActive(outage, lastRequestNs) && !user.isOverloadInherited;
             return isSlowStart ? SlowStart.computeWindow(user.termAppliedCount) - user.inFlightCount : Long.MAX_VALUE;
         }
 
@@ -290,6 +299,8 @@ public final class AdmissionControl {
                 recentAdmittedCount += requestCount;
                 addInFlight(requestCount);
                 chargePacing(requestCount, lastRequestNs);
+            } else {
+                recentExcessCount += requestCount;
             }
             return true;
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Takes one client's {@code RequestBatch} frames into the log, within its window and its rate.
  *
  * <p>A refused request stays in its batch, marked to be skipped, because request ids must reach the log without a gap.
- * It is answered only once that batch is applied, so any answer proves that all earlier requests are applied.
+ * The state machine answers it, so any answer proves that all earlier requests are applied.
  */
 final class BatchIntake {
     private static final int HEADER_LENGTH = Messages.HEADER_LENGTH + RequestBatchDecoder.BLOCK_LENGTH;
@@ -89,6 +89,7 @@ final class BatchIntake {
         int firstNewOffset = frameEnd;
         long requestId = firstRequestId;
         batchResults.clear();
+        long appliedEndId = nextRequestIdSource.getAsLong();
         long requestLimit = gate.getRequestLimit();
         int requestsOffset = offset + Messages.getFixedLength(buffer, offset);
         int next = requestsOffset + consumedLength;
@@ -96,7 +97,7 @@ final class BatchIntake {
                 next < frameEnd && requestId - firstUnsubmittedId < requestLimit;
                 next += Messages.getFixedLength(buffer, next)) {
             Reason refusal = checker.checkRequest(buffer, next, frameEnd - next);
-            Reason reason = refusal != Reason.NONE ? refusal : findEarlierResult(requestId);
+            Reason reason = requestId < appliedEndId ? findEarlierResult(requestId, refusal) : null;
             if (reason != null) {
                 batchResults.addLong(requestId);
                 batchResults.addLong(reason.value());
@@ -104,6 +105,10 @@ final class BatchIntake {
             if (requestId++ == firstUnsubmittedId) {
                 firstNewOffset = next;
             }
+        }
+        // Nothing of a malformed frame may apply, so its first part waits for the check of the rest.
+        for (int rest = next; consumedLength == 0 && rest < frameEnd; rest += Messages.getFixedLength(buffer, rest)) {
+            checker.checkRequest(buffer, rest, frameEnd - rest);
         }
         if (firstNewOffset < frameEnd) {
             if (!submitRequests(buffer, offset, firstNewOffset, next, (int) (requestId - firstUnsubmittedId))) {
@@ -149,8 +154,10 @@ final class BatchIntake {
         service.removeIntake(this);
     }
 
-    private @Nullable Reason findEarlierResult(long requestId) {
-        return requestId < firstUnappliedId ? service.getRecentResults().findResult(member, clientId, requestId) : null;
+    /** Falls back on today's {@code refusal} for a result that is evicted, or that an earlier release did not record. */
+    private @Nullable Reason findEarlierResult(long requestId, Reason refusal) {
+        Reason result = service.findResult(clientId, requestId);
+        return result == null && refusal != Reason.NONE ? refusal : result;
     }
 
     private void sendResult(long requestId, Reason reason) {

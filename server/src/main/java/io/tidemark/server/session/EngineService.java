@@ -11,6 +11,7 @@ import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.Replica;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** An engine, whose sessions carry operators' marks. */
 final class EngineService extends RoleService {
@@ -30,7 +31,7 @@ final class EngineService extends RoleService {
                 context.opening(),
                 context.policy(),
                 outbox,
-                (clientId, requestId, reason) -> routeRequestResult(Identity.NO_MEMBER, clientId, requestId, reason)));
+                this::routeRequestResult));
     }
 
     @Override
@@ -54,6 +55,12 @@ final class EngineService extends RoleService {
 
         client.output().sendSessionOpened(session.getNextRequestId(), 0);
         return session;
+    }
+
+    @Override
+    @Nullable
+    Reason findResult(long clientId, long requestId) {
+        return replica.getStateMachine().findResult(clientId, requestId);
     }
 
     @Override

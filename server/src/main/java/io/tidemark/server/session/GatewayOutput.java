@@ -24,7 +24,7 @@ final class GatewayOutput implements GatewayListener {
 
     @Override
     public void onRequestResult(long clientId, long requestId, Reason reason) {
-        service.routeRequestResult(service.getGateway().getClientOwner(clientId), clientId, requestId, reason);
+        service.routeRequestResult(clientId, requestId, reason);
     }
 
     @Override

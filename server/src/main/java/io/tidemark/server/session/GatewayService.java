@@ -12,6 +12,7 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
@@ -31,6 +32,7 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.concurrent.EpochMicroClock;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway, whose sessions carry members' orders and their events. */
 public final class GatewayService extends RoleService {
@@ -68,7 +70,7 @@ public final class GatewayService extends RoleService {
         eventStream = new EventStream(ring, archive, archiveWorker, replica::requestHistoryRepair);
         admissionControl = new AdmissionControl(
                 replica,
-                () -> getGateway().hasShedRecently(),
+                user -> getGateway().hasShedRecently(getReferenceData().findMember(user.name())),
                 getGroup(),
                 context.layout().gatewayCount(),
                 context.tuning());
@@ -130,6 +132,12 @@ public final class GatewayService extends RoleService {
         return result instanceof GatewayActivity activity
                 ? new GatewayActivity(activity.counters(), acceptLatency.listBuckets())
                 : result;
+    }
+
+    @Override
+    @Nullable
+    Reason findResult(long clientId, long requestId) {
+        return getGateway().findResult(clientId, requestId);
     }
 
     ConnectionListener getFixConnection(long connectionId) {

@@ -66,6 +66,11 @@ final class GatewaySession implements Session {
     }
 
     @Override
+    public long getQueuedByteCount() {
+        return events.getQueuedByteCount();
+    }
+
+    @Override
     public void onHeartbeat() {
         events.sendPosition();
     }

@@ -13,8 +13,10 @@ import java.util.List;
  * @param tokenHashes in the order of {@code principals}
  * @param members the indexes of the members
  * @param primaryMember the member of the first token, which owns the connection's client ids, or {@link #NO_MEMBER} for another role
+ * @param isApiSession whether a node's HTTP API has opened the connection on the user's behalf
  */
-public record Identity(List<Principal> principals, List<String> tokenHashes, BitSet members, int primaryMember) {
+public record Identity(
+        List<Principal> principals, List<String> tokenHashes, BitSet members, int primaryMember, boolean isApiSession) {
     public static final int NO_MEMBER = -1;
 
     /** Returns the principal of the first token, to which the connection's limits are charged. */

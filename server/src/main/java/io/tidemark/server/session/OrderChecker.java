@@ -1,18 +1,16 @@
 package io.tidemark.server.session;
 
+import static io.tidemark.protocol.RequestFields.hasValidEnums;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
-import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderDecoder;
-import io.tidemark.protocol.wire.Side;
-import io.tidemark.protocol.wire.TimeInForce;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -74,7 +72,7 @@ final class OrderChecker implements BatchIntake.RequestChecker {
 
     private Reason checkMassCancel(UnsafeBuffer buffer, MassCancelDecoder request) {
         int memberOffset = request.offset() + MassCancelDecoder.memberEncodingOffset();
-        if (request.sideRaw() > Side.SELL.value() && request.sideRaw() != Side.NULL_VAL.value()) {
+        if (!hasValidEnums(request)) {
             return refuseRequest(buffer, memberOffset, Reason.INVALID_FIELD);
         }
         boolean isOwnMember = request.member() >= 0 && identity.canTrade(request.member());
@@ -84,11 +82,5 @@ final class OrderChecker implements BatchIntake.RequestChecker {
     private static Reason refuseRequest(UnsafeBuffer buffer, int ownerOffset, Reason reason) {
         buffer.putInt(ownerOffset, SessionProtocol.SKIPPED_OWNER, LITTLE_ENDIAN);
         return reason;
-    }
-
-    private static boolean hasValidEnums(NewOrderDecoder order) {
-        return order.sideRaw() <= Side.SELL.value()
-                && order.effectRaw() <= Effect.AUTO.value()
-                && order.timeInForceRaw() <= TimeInForce.IOC.value();
     }
 }

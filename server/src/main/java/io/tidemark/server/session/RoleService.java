@@ -28,7 +28,6 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     private final List<BatchIntake> intakes = new ArrayList<>();
     private final ReplicaExtensions extensions = new ReplicaExtensions();
     private @Nullable LeaderLink leaderLink;
-    private final RecentResults recentResults = new RecentResults();
 
     RoleService(ServiceContext context) {
         group = context.getGroup();
@@ -90,8 +89,10 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return (buffer, offset, length, requestCount) -> getReplica().submit(buffer, offset, length);
     }
 
-    final RecentResults getRecentResults() {
-        return recentResults;
+    /** Returns the recent result of an applied request that has no account event, or null. */
+    @Nullable
+    Reason findResult(long clientId, long requestId) {
+        return null;
     }
 
     final void addIntake(BatchIntake intake) {
@@ -103,8 +104,8 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     }
 
     /** Sends the result of a committed request to its client, if that has a session here. */
-    final void routeRequestResult(int member, long clientId, long requestId, Reason reason) {
-        recentResults.addResult(member, clientId, requestId, reason);
+    final void routeRequestResult(long clientId, long requestId, Reason reason) {
+
         for (int i = 0; i < intakes.size(); i++) {
             intakes.get(i).offerResult(clientId, requestId, reason);
         }

@@ -23,11 +23,13 @@ class EventStreamTest {
     private static final byte[] FRAME = new byte[1 << 20];
 
     private final Queue<Runnable> completions = new ArrayDeque<>();
+    private final Queue<Runnable> reads = new ArrayDeque<>();
     private final List<Client> clients = new ArrayList<>();
     private final EventRing ring = new EventRing(16);
     private final EventStream stream =
-            new EventStream(ring, new GapArchive(), new Worker(Runnable::run, completions::add), () -> () -> true);
+            new EventStream(ring, new GapArchive(), new Worker(reads::add, completions::add), () -> () -> true);
     private long nowNs;
+    private int readCount;
 
     @Test
     void stalledSessionsOfAMemberHoldOneCopyOfItsStateAndDelayNoOtherMember() {
@@ -50,20 +52,38 @@ class EventStreamTest {
         assertThat(clients).allMatch(client -> client.frameCount == STATE_FRAME_COUNT);
     }
 
+    @Test
+    void resumesOfOneMemberDelayAnothersByOneReadAndAbandonedOnesAreNotRead() {
+        ring.continueAt(RING_POSITION);
+        List<Client> abandoned =
+                Stream.generate(() -> new Client("ALPHA")).limit(300).toList();
+        abandoned.forEach(client -> client.events.poll(nowNs));
+        new Client("BETA").events.poll(nowNs);
+
+        reads.remove().run();
+        abandoned.forEach(client -> client.events.close());
+        reads.remove().run();
+        assertThat(readCount).isEqualTo(2);
+
+        List.copyOf(reads).forEach(Runnable::run);
+        assertThat(readCount).isEqualTo(2);
+    }
+
     private void pollClients(int roundCount) {
         for (int round = 0; round < roundCount; round++) {
             nowNs += MILLISECONDS.toNanos(50);
             clients.forEach(client -> client.events.poll(nowNs));
-            while (!completions.isEmpty()) {
-                completions.remove().run();
+            while (!reads.isEmpty() || !completions.isEmpty()) {
+                (reads.isEmpty() ? completions : reads).remove().run();
             }
         }
     }
 
     /** Like a {@code ResumeGap} with its snapshots, each chunk exceeds any {@code maxByteCount}. */
-    private static final class GapArchive implements EventArchive {
+    private final class GapArchive implements EventArchive {
         @Override
         public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
+            readCount++;
             return new EventChunk(Collections.nCopies(STATE_FRAME_COUNT, FRAME), RING_POSITION, /* isGap= */ false);
         }
 

@@ -162,6 +162,24 @@ class AccessControlTest {
     }
 
     @Test
+    void directoryRequestsOfOneMemberDelayAnothersByOneTask() {
+        TestClient alpha = servers.logOn(gatewayLeader, "ALPHA");
+        TestClient beta = servers.logOn(gatewayLeader, "BETA");
+        servers.runFor(Duration.ofMillis(100));
+        servers.setBackgroundTaskDuration(Duration.ofMillis(200));
+        for (int index = 0; index < 16; index++) {
+            alpha.send(DIRECTORY_REQUEST);
+        }
+        servers.runFor(Duration.ofMillis(900));
+
+        long startNs = servers.getTimeNs();
+        beta.send(DIRECTORY_REQUEST);
+        beta.awaitFrame(new DirectoryDecoder());
+
+        assertThat(Duration.ofNanos(servers.getTimeNs() - startNs)).isLessThan(Duration.ofMillis(600));
+    }
+
+    @Test
     void replacedTokenEndsItsConnections() {
         TestClient alpha = servers.openSession(GATEWAY, "ALPHA");
         TestClient beta = servers.openSession(GATEWAY, "BETA");

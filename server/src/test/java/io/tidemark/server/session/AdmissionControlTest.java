@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -94,6 +96,42 @@ class AdmissionControlTest {
         assertThat(alpha.events.stream().map(Event::sequence).toList())
                 .isEqualTo(
                         LongStream.rangeClosed(1, alpha.events.size()).boxed().toList());
+    }
+
+    @Test
+    void nextLeaderContinuesTheOverloadOnlyForTheMemberThatCausedIt() {
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 1_500);
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().crashProcess();
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        beta = servers.openSession(GATEWAY, "BETA");
+        alpha.skipOrderIds(1_000_000);
+        beta.skipOrderIds(1_000_000);
+
+        for (int batch = 0; batch < 5; batch++) {
+            beta.sendOrders(BETA_ACCOUNT, 60);
+        }
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 500);
+
+        assertThat(beta.events)
+                .anyMatch(event -> event.orderId() == 1_000_300)
+                .allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void nothingOfAMalformedFrameAppliesInTheSlowStart() {
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().losePower();
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        List<byte[]> requests = new ArrayList<>();
+        LongStream.rangeClosed(2, 1_000)
+                .forEach(orderId -> requests.add(TestFrames.encodeOrder(ALPHA_ACCOUNT, orderId)));
+        requests.add(Arrays.copyOf(TestFrames.encodeOrder(ALPHA_ACCOUNT, 1_001), 12));
+
+        alpha.sendRequests(requests.toArray(byte[][]::new));
+        alpha.assertClosedWith(ErrorCode.MALFORMED_FRAME, "truncated");
+        servers.runFor(Duration.ofMillis(500));
+
+        assertThat(servers.getServer(servers.awaitLeader(GATEWAY)).service().getEventPosition())
+                .isEqualTo(2);
     }
 
     @Test

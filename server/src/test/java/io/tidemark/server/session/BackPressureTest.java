@@ -34,7 +34,12 @@ class BackPressureTest {
         TestClient first = servers.openSession(GATEWAY, "ALPHA");
         TestClient second = servers.openSession(GATEWAY, "ALPHA");
         TestClient otherMember = servers.openSession(GATEWAY, "BETA");
-        var alpha = new Identity(List.of(new Principal("ALPHA", UserRole.MEMBER)), List.of(), new BitSet(), 0);
+        var alpha = new Identity(
+                List.of(new Principal("ALPHA", UserRole.MEMBER)),
+                List.of(),
+                new BitSet(),
+                0,
+                /* isApiSession= */ false);
         long startNs = servers.getTimeNs();
         // The simulated clock stands still during a query, so the test charges one of 10 ms.
         servers.getServer(servers.awaitLeader(GATEWAY))

@@ -16,9 +16,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RecentResults;
+import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
@@ -272,6 +275,42 @@ class SessionLifecycleTest {
         assertThat(retransmitAfterFailover(
                         GATEWAY, "ALPHA", encodeMassCancel(0, BETA_ACCOUNT), encodeMassCancel(0, -1)))
                 .containsExactly(Reason.UNKNOWN_ACCOUNT, Reason.NONE);
+    }
+
+    @Test
+    void resultsAreRepeatedByALeaderThatStartsFromASnapshot(@TempDir Path otherDirectory) throws IOException {
+        servers = new SimulatedServers(otherDirectory, Map.of("log_retention_kib", "32"));
+        TestClient before = servers.openSession(GATEWAY, "ALPHA");
+        before.sendRequests(encodeMassCancel(0, -1));
+        before.awaitFrame(new RequestResultDecoder());
+        TestClient other = servers.openSession(GATEWAY, "BETA");
+        for (int batch = 1; batch <= 20; batch++) {
+            other.sendOrders(BETA_ACCOUNT, 200);
+            other.awaitEvents(200 * batch);
+        }
+        servers.runFor(Duration.ofSeconds(1));
+        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.crashProcess());
+        servers.getCluster().startStoppedNodes();
+
+        TestClient after = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA")
+                .openSession(
+                        session -> session.clientId(before.clientId).resumePosition(SessionProtocol.LATEST_POSITION));
+        after.send(encodeBatch(before.clientId, before.clientId, encodeMassCancel(0, -1)));
+
+        assertThat(after.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void refusalIsRepeatedAfterItsAccountIsAdded() {
+        int newAccount = 3;
+        TestClient client = servers.openSession(GATEWAY, "ALPHA");
+        client.sendOrders(newAccount, 1);
+        assertThat(client.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_ACCOUNT);
+        servers.executeCommand(new Command.AddAccounts(List.of(new Command.NewAccount("A3", "ALPHA", GATEWAY, null))));
+
+        client.send(encodeBatch(client.clientId, client.clientId, encodeOrder(newAccount, 1)));
+
+        assertThat(client.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.UNKNOWN_ACCOUNT);
     }
 
     @Test

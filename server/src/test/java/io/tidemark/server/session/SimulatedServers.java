@@ -29,6 +29,7 @@ import io.tidemark.server.config.Tuning;
 import io.tidemark.server.config.UserCredentials;
 import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,6 +71,8 @@ public final class SimulatedServers {
     private final SimulatedCluster<StateMachine> cluster;
     private final Map<Integer, Server> servers = new TreeMap<>();
     private final List<TestClient> clients = new ArrayList<>();
+    private long backgroundTaskNs;
+    private long backgroundEndNs;
 
     public SimulatedServers(Path directory, Map<String, String> settings) throws IOException {
         Map<String, String> allSettings = new HashMap<>(settings);
@@ -102,6 +105,11 @@ public final class SimulatedServers {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** From now on all workers share one simulated thread, on which each task takes {@code duration}. */
+    void setBackgroundTaskDuration(Duration duration) {
+        backgroundTaskNs = duration.toNanos();
     }
 
     public int awaitLeader(int group) {
@@ -171,9 +179,19 @@ public final class SimulatedServers {
         return cluster.getScheduler().nanoTime();
     }
 
+    private void runBackgroundTask(Runnable task) {
+        if (backgroundTaskNs == 0) {
+            task.run();
+        } else {
+            backgroundEndNs = Math.max(backgroundEndNs, getTimeNs()) + backgroundTaskNs;
+            cluster.getScheduler().schedule(backgroundEndNs - getTimeNs(), task);
+        }
+    }
+
     @SuppressWarnings("unchecked") // The cluster only reads the state machine.
     private Replica<StateMachine> startServer(int node, NodeEnvironment environment) {
-        var worker = new Worker(Runnable::run, task -> cluster.getScheduler().schedule(0, task));
+        var worker = new Worker(
+                this::runBackgroundTask, task -> cluster.getScheduler().schedule(0, task));
         var settings = new NodeSettings(topology, topology.nodes().get(node), LogConfig.NO_REPLICA);
         RoleService service = RoleService.open(
                 settings.createServiceContext(
@@ -186,7 +204,14 @@ public final class SimulatedServers {
                 new Server(
                         service,
                         authenticator,
-                        new ClientRegistry(topology, node, service, authenticator, worker, cluster.getScheduler())));
+                        new ClientRegistry(
+                                topology,
+                                node,
+                                service,
+                                authenticator,
+                                worker,
+                                new FairExecutor(worker.background()),
+                                cluster.getScheduler())));
         return (Replica<StateMachine>) service.getReplica();
     }
 }

@@ -108,7 +108,7 @@ class UncommittedEntryTest {
         servers.runUntil(() -> replica.getLeaderReplica() != leader && service.isReady());
 
         assertNothingAnswered(earlierOrderCount);
-        assertThat(service.getRecentResults().findResult(0, client.clientId, client.clientId + earlierOrderCount))
+        assertThat(service.findResult(client.clientId, client.clientId + earlierOrderCount))
                 .isNull();
 
         restoreLeadership();
@@ -117,7 +117,7 @@ class UncommittedEntryTest {
         servers.runFor(Duration.ofSeconds(1));
         assertThat(resumed.events).isNotEmpty().allMatch(event -> event.orderId() == event.sequence());
         assertThat(resumed.nextPosition).isEqualTo(earlierOrderCount + 1);
-        assertThat(service.getRecentResults().findResult(0, client.clientId, client.clientId + earlierOrderCount))
+        assertThat(service.findResult(client.clientId, client.clientId + earlierOrderCount))
                 .isNull();
     }
 
