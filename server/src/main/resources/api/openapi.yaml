@@ -487,6 +487,11 @@ paths:
       responses:
         '200':
           description: Success
+          headers:
+            Tidemark-Ledger-Time:
+              description: >-
+                The time of this list. A change that repeats the header is rejected if another has since changed the same setting.
+              schema: { type: string }
           content:
             application/json: { schema: { $ref: '#/components/schemas/KillSwitchPage' } }
         default: { $ref: '#/components/responses/Error' }

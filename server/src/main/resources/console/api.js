@@ -13,6 +13,12 @@ let runningQueryCount = 0;
 /** The functions that start the queued queries, oldest first. */
 const queuedQueries = [];
 
+const LEDGER_TIME_HEADER = 'Tidemark-Ledger-Time';
+let ledgerTime = null;
+
+/** Returns the time of the latest list of kill switches, or null before the first. */
+export const getLedgerTime = () => ledgerTime;
+
 /** The node has responded with an error status. Any other error means that no response arrived. */
 export class ApiError extends Error {
   constructor(message, status) {
@@ -49,8 +55,9 @@ async function runLimitedQuery(sendQuery) {
   }
 }
 
-export function putJson(path, body, idempotencyKey, signal) {
-  return sendRequest(path, { method: 'PUT', body: JSON.stringify(body), signal }, { 'Idempotency-Key': idempotencyKey });
+export function putJson(path, body, { key, decisionTime }, signal) {
+  const headers = { 'Idempotency-Key': key, ...(decisionTime && { [LEDGER_TIME_HEADER]: decisionTime }) };
+  return sendRequest(path, { method: 'PUT', body: JSON.stringify(body), signal }, headers);
 }
 
 async function sendRequest(path, options, extraHeaders = {}) {
@@ -71,5 +78,6 @@ async function sendRequest(path, options, extraHeaders = {}) {
   // The list of nodes is polled every second, and this node alone checks its token.
   if (response.status === 401 && path === NODES_PATH) apiEvents.dispatchEvent(new Event('unauthorized'));
   if (!response.ok) throw new ApiError(body.error, response.status);
+  ledgerTime = response.headers.get(LEDGER_TIME_HEADER) ?? ledgerTime;
   return body;
 }

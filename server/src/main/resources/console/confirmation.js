@@ -1,6 +1,6 @@
 // The dialog that confirms a kill switch, sends it, and shows its progress.
 
-import { ApiError, putJson } from './api.js';
+import { ApiError, getJson, getLedgerTime, putJson } from './api.js';
 import { findElement, setText } from './dom.js';
 import { recentChanges } from './state.js';
 
@@ -19,6 +19,8 @@ const failedRequests = [];
 
 const describeRequest = ({ scope, id, engaged }) => `${engaged ? 'Block' : 'Release'} ${scope} ${id}`;
 
+const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
+
 /** Calls `onResult` after each request. */
 export function startConfirmationDialog(onResult) {
   findElement('#cancel').addEventListener('click', () => findElement('dialog').close());
@@ -27,7 +29,7 @@ export function startConfirmationDialog(onResult) {
 }
 
 export function showConfirmation({ scope, id, engaged }) {
-  showRequest({ scope, id, engaged, key: crypto.getRandomValues(new Uint32Array(4)).join('-'), problem: '' });
+  showRequest({ scope, id, engaged, key: generateKey(), problem: '' });
 }
 
 function showRequest(request) {
@@ -52,6 +54,8 @@ function reportFailures() {
 
 async function submitKillSwitch(request) {
   const { scope, id, engaged, key } = request;
+  // The ledger rejects the request if it arrives after a later decision on the same kill switch.
+  request.decisionTime ??= getLedgerTime();
   const controller = new AbortController();
   const startTimeMs = performance.now();
   const updateProgress = () => {
@@ -65,8 +69,9 @@ async function submitKillSwitch(request) {
   setText('#confirmation-error', '');
   updateProgress();
   const timer = setInterval(updateProgress, PROGRESS_INTERVAL_MS);
-  const problem = await putJson(`kill-switches/${scope}/${encodeURIComponent(id)}`, { engaged }, key, controller.signal)
-    .then((change) => (change.status === 'completed' ? '' : `Committed, but still ${change.detail}`), describeFailure);
+  const problem = await putJson(`kill-switches/${scope}/${encodeURIComponent(id)}`, { engaged }, request, controller.signal)
+    .then((change) => (change.status === 'completed' ? checkState(request) : `Committed, but still ${change.detail}`))
+    .catch((error) => describeFailure(request, error));
   clearInterval(timer);
   if (request === shownRequest && findElement('dialog').open) {
     findElement('#confirm').disabled = false;
@@ -79,7 +84,22 @@ async function submitKillSwitch(request) {
   }
 }
 
-function describeFailure(error) {
+/** A repeated key gets its first result, even if somebody has reversed the change since. Returns the problem, or ''. */
+async function checkState(request) {
+  const { rows } = await getJson('kill-switches');
+  const isBlocked = rows.some(({ scope, id }) => scope === request.scope && id === request.id);
+  if (isBlocked === request.engaged) return '';
+  renewRequest(request);
+  return `It was applied, but has been reversed since: the ${request.scope} is ${isBlocked ? 'blocked' : 'not blocked'}`;
+}
+
+/** Makes the next confirmation a new decision. */
+function renewRequest(request) {
+  Object.assign(request, { key: generateKey(), decisionTime: null });
+}
+
+function describeFailure(request, error) {
+  if (error instanceof ApiError && error.status === 422) renewRequest(request);
   if (error instanceof ApiError && error.status < 500) return error.message;
   return `The outcome is unknown, and it is safe to confirm again (${error.message})`;
 }

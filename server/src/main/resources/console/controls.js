@@ -5,8 +5,11 @@ import { showConfirmation, startConfirmationDialog } from './confirmation.js';
 import { createElement, findElement, renderTable } from './dom.js';
 import { formatTime } from './numbers.js';
 import { startPolling } from './polling.js';
-import { blockedMembers, recentChanges, selectedMember } from './state.js';
+import { blockedMembers, recentChanges, selectedMember, settingsVersion } from './state.js';
 
+const CHANGE_COUNT = 30;
+/** These change neither a position limit nor the trading day. */
+const FREQUENT_CHANGE = /^(Deposit|Withdraw|Set the mark) /;
 const STATUS_CLASSES = { completed: 'good', in_progress: 'warning', rejected: 'critical' };
 
 const CHANGE_COLUMNS = [
@@ -24,7 +27,7 @@ const KILL_SWITCH_COLUMNS = [
 
 export function startControlPanels() {
   const refreshKillSwitches = startPolling('kill-switches', (call) => getJson('kill-switches', call), renderKillSwitches);
-  const refreshChanges = startPolling('changes', (call) => getJson('changes?limit=30', call), renderChanges);
+  const refreshChanges = startPolling('changes', (call) => getJson(`changes?limit=${CHANGE_COUNT}`, call), renderChanges);
   startConfirmationDialog(() => {
     refreshKillSwitches();
     refreshChanges();
@@ -63,7 +66,15 @@ function renderKillSwitches({ rows }) {
   });
 }
 
+/** Returns whether `rows` show a new or newly completed change of a setting, or may have skipped one. */
+function hasSettingChanged(previousRows, rows) {
+  const isPrevious = (row) => previousRows.some(({ time_us, status }) => time_us === row.time_us && status === row.status);
+  const newRows = rows.filter((row) => !isPrevious(row));
+  return newRows.length === CHANGE_COUNT || newRows.some((row) => !FREQUENT_CHANGE.test(row.description));
+}
+
 function renderChanges({ rows }) {
+  if (hasSettingChanged(recentChanges.value, rows)) settingsVersion.value++;
   recentChanges.value = rows;
   renderTable('#changes', CHANGE_COLUMNS, rows, { emptyText: 'No change has been made' });
 }

@@ -4,10 +4,10 @@ import { getJson } from './api.js';
 import { createBar, createElement, findElement, renderTable } from './dom.js';
 import { computeRatio, formatCount, formatUsage, getSeverity } from './numbers.js';
 import { startPolling } from './polling.js';
-import { selectedMember } from './state.js';
+import { selectedMember, settingsVersion } from './state.js';
 
 const ROW_COUNT = 20;
-const POLLING_OPTIONS = { intervalMs: 20_000, staleTimeoutMs: 5000 };
+const POLLING_OPTIONS = { intervalMs: 20_000, staleTimeoutMs: 5000, version: settingsVersion };
 
 const getUsage = (row) => computeRatio(row.held + row.working, row.limit);
 

@@ -7,6 +7,7 @@ import { startLimitPanel } from './limits.js';
 import { startMemberPanel } from './members.js';
 import { startNodePanel } from './nodes.js';
 import { startPolling } from './polling.js';
+import { settingsVersion } from './state.js';
 
 const TRADING_DAY_INTERVAL_MS = 15_000;
 
@@ -37,7 +38,7 @@ function showConsole(user) {
   startNodePanel();
   startControlPanels();
   const renderTradingDay = (exchange) => setText('#trading-day', `Trading day ${exchange.trading_day}`);
-  startPolling('exchange', (call) => getJson('exchange', call), renderTradingDay, { intervalMs: TRADING_DAY_INTERVAL_MS });
+  startPolling('exchange', (call) => getJson('exchange', call), renderTradingDay, { intervalMs: TRADING_DAY_INTERVAL_MS, version: settingsVersion });
 }
 
 findElement('#sign-in').addEventListener('submit', (event) => {

@@ -33,4 +33,6 @@ window.addEventListener('hashchange', () => { selectedMember.value = readMemberF
 
 export const clusterNodes = new ObservableValue([]);
 export const recentChanges = new ObservableValue([]);
+/** Counts the events after which the slowly refreshed sources are outdated: changes of settings, and ends of outages. */
+export const settingsVersion = new ObservableValue(0);
 export const blockedMembers = new ObservableValue(new Set());

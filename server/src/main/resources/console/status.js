@@ -2,23 +2,31 @@
 
 import { ApiError } from './api.js';
 import { createElement, findElement, setText } from './dom.js';
-import { clusterNodes, selectedMember } from './state.js';
+import { clusterNodes, selectedMember, settingsVersion } from './state.js';
 
 /** The sources whose figures are old or incomplete while a group of the role is down. */
 const SOURCES_BY_ROLE = {
   gateway: ['gateways', 'limits'],
   engine: ['members', 'credit'],
-  ledger: ['members', 'credit', 'limits', 'changes', 'kill-switches'],
+  ledger: ['members', 'credit', 'limits', 'changes', 'kill-switches', 'exchange'],
 };
 const MAX_LINK_COUNT = 3;
 
 const errorsBySource = new Map();
 
-clusterNodes.addListener(renderStatus);
+let hadOutage = false;
+
+clusterNodes.addListener(() => {
+  const hasOutage = listDownGroups().length > 0;
+  if (hadOutage && !hasOutage) settingsVersion.value++;
+  hadOutage = hasOutage;
+  renderStatus();
+});
 selectedMember.addListener(() => errorsBySource.size > 0 && renderStatus());
 
 /** `error` is null if the latest call of `source` succeeded. */
 export function reportSourceStatus(source, error) {
+  hadOutage ||= source === 'nodes' && error !== null;
   if (error === null) errorsBySource.delete(source);
   else errorsBySource.set(source, error);
   renderStatus();

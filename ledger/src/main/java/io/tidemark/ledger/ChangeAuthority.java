@@ -5,6 +5,7 @@ import io.tidemark.ledger.command.ChangeSubjects;
 import io.tidemark.ledger.command.CommandAssembler;
 import io.tidemark.ledger.command.CommandPlanner;
 import io.tidemark.ledger.command.ParsedCommand;
+import io.tidemark.ledger.command.RecentDecisions;
 import io.tidemark.margin.CarriedImbalance;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
@@ -48,6 +49,7 @@ final class ChangeAuthority {
     private final ChangeLog changeLog;
     private final GrantedLeases leases;
     private final Map<Long, Rollout> rolloutsByNumber = new TreeMap<>();
+    private final RecentDecisions decisions = new RecentDecisions();
     private long changeCount;
     private @Nullable ProbedSettlement probedSettlement;
 
@@ -90,7 +92,14 @@ final class ChangeAuthority {
         }
         String description = planner.describeCommand(request.command());
         changeLog.addCommand(command, description);
-        ChangePlan plan = planOrReject(request.key(), () -> command.getPlan(planner, shard.getReferenceData()));
+        ChangePlan plan = planOrReject(request.key(), () -> {
+            ChangePlan validPlan = command.getPlan(planner, shard.getReferenceData());
+            decisions.checkIsLatest(command, shard.getReferenceData(), shard.getNowNs());
+            return validPlan;
+        });
+        if (plan != null) {
+            decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
+        }
         if (plan != null && plan.kind() == ChangePlan.Kind.SETTLEMENT) {
             review.startReview((Command.Settle) request.command());
             startRollout(request.key(), planner.createProbe());
@@ -152,6 +161,7 @@ final class ChangeAuthority {
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(changeCount);
+        decisions.writeSnapshot(output);
         output.writeBoolean(probedSettlement != null);
         if (probedSettlement != null) {
             Snapshots.writeLongs(output, probedSettlement.probeNumber(), probedSettlement.deadlineNs());
@@ -162,6 +172,7 @@ final class ChangeAuthority {
 
     void readSnapshot(DataInput input) throws IOException {
         changeCount = input.readLong();
+        decisions.readSnapshot(input);
         if (input.readBoolean()) {
             probedSettlement = new ProbedSettlement(
                     input.readLong(), input.readLong(), AdminJson.read(Snapshots.readBytes(input), Command.class));

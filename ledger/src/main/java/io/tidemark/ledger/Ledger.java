@@ -532,6 +532,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
+    public long getLogTimeNs() {
+        return shard.getNowNs();
+    }
+
+    @Override
     public LedgerProgress getProgress() {
         return new LedgerProgress(feeds.listPositions(), marks.getVersion(), corrector.computeCorrectedVersion());
     }

@@ -231,6 +231,26 @@ class OperatorCommandTest {
     }
 
     @Test
+    void delayedCommandDoesNotReverseALaterDecision() {
+        var release = new Command.SetKillSwitch(Scope.MEMBER, "SMALL", false);
+        executeToCompletion(new Command.SetKillSwitch(Scope.MEMBER, "SMALL", true));
+        long decisionTimeNs = cluster.getLedger(0).getLogTimeNs();
+        cluster.runFor(Duration.ofSeconds(1));
+        executeToCompletion(release);
+        executeToCompletion(new Command.SetKillSwitch(Scope.MEMBER, "SMALL", true));
+        cluster.restoreSecondReplicas();
+
+        exchange.sendCommand(new LedgerRequest.Submit("late", release, decisionTimeNs));
+        exchange.sendCommand(
+                new LedgerRequest.Submit("unrelated", new Command.SetMaxOrderQuantity("X", 5), decisionTimeNs));
+        cluster.runFor(Duration.ofMillis(100));
+
+        assertThat(cluster.getLedger(0).getChange("late").detail()).contains("changed the kill switch of member SMALL");
+        assertThat(cluster.getLedger(0).listKillSwitches()).hasSize(1);
+        assertThat(cluster.getLedger(0).getChange("unrelated").status()).isNotEqualTo(Change.Status.REJECTED);
+    }
+
+    @Test
     void invalidCommandsAreRejectedWithTheCauseAndChangeNothing() {
         ExchangeInfo before = cluster.getLedger(0).getExchange();
         var validAccount = new Command.NewAccount("A", "SMALL", 0, null);

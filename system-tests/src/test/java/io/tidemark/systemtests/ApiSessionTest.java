@@ -1,5 +1,6 @@
 package io.tidemark.systemtests;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,9 @@ import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +72,29 @@ class ApiSessionTest {
         operator.expectStatus(400, "POST", "/settlements?dry_run=true", "{\"trading_day\": 1}");
 
         assertThat(operator.readJson("/exchange").get("trading_day").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void changeThatWasAbandonedAtAPausedNodeIsDropped() throws Exception {
+        NodeReport node = cluster.listNodes().get(0);
+        var operator = ApiTestClient.create(cluster, node, UserRole.OPERATOR);
+        String body = "{\"engaged\": true}";
+        try (var socket = new Socket()) {
+            socket.connect(Endpoint.parse(node.httpAddress()).resolveAddress());
+            cluster.pauseNode(node);
+            socket.getOutputStream()
+                    .write(
+                            "PUT /api/v1/kill-switches/member/N HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                                    .formatted(operator.token(), body.length(), body)
+                                    .getBytes(US_ASCII));
+            socket.shutdownOutput();
+            cluster.resumeNode(node);
+
+            assertThat(socket.getInputStream().readAllBytes())
+                    .asString(US_ASCII)
+                    .startsWith("HTTP/1.1 503");
+        }
+        assertThat(operator.readJson("/kill-switches").get("rows")).isEmpty();
     }
 
     @Test

@@ -123,6 +123,78 @@ class ConsoleSafetyTest {
     }
 
     @Test
+    void delayedReleaseDoesNotReverseALaterBlock() throws Exception {
+        cluster.runCommand("desk", "kill-switch", "member", "M3").assertSuccess();
+        selectMember("M3");
+        browser.waitForText("#credit .title", "BLOCKED");
+        browser.evaluateCondition("""
+        const send = window.fetch;
+        const delay = new Promise((resolve) => { window.endDelay = resolve; });
+        window.fetch = (url, options) => {
+          window.isDelaying ||= options.method === 'PUT';
+          return options.method === 'PUT' ? delay.then(() => send(url, options)) : send(url, options);
+        };
+        return true""");
+        browser.clickElement("#member-release");
+        TestCluster.waitUntil("the release is sent", () -> browser.evaluateCondition("""
+        if (!window.isDelaying) document.querySelector('#confirm').click();
+        return window.isDelaying === true"""));
+        cluster.runCommand("desk", "kill-switch", "member", "M3", "--release").assertSuccess();
+        cluster.runCommand("desk", "kill-switch", "member", "M3").assertSuccess();
+
+        browser.evaluateCondition("window.endDelay(); return true");
+        browser.waitForText("#confirmation-error", "another command has changed the kill switch of member M3");
+        assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess()).contains("M3");
+
+        confirmDialog();
+        assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess()).doesNotContain("M3");
+    }
+
+    @Test
+    void repeatedConfirmationReportsThatTheBlockWasReleasedSince() throws Exception {
+        selectMember("M4");
+        browser.evaluateCondition("""
+        const send = window.fetch;
+        window.fetch = async (url, options) => {
+          const response = await send(url, options);
+          if (options.method !== 'PUT') return response;
+          window.fetch = send;
+          throw new Error('the response is lost');
+        };
+        return true""");
+        browser.clickElement("#member-kill-switch");
+        TestCluster.waitUntil("the outcome is unknown", () -> browser.evaluateCondition("""
+        const hasFailed = document.querySelector('#confirmation-error').textContent !== '';
+        if (!hasFailed) document.querySelector('#confirm').click();
+        return hasFailed"""));
+        cluster.runCommand("desk", "kill-switch", "member", "M4", "--release").assertSuccess();
+
+        browser.clickElement("#confirm");
+
+        browser.waitForText("#confirmation-error", "the member is not blocked");
+    }
+
+    @Test
+    void changeOfALimitRefreshesItsPanelWithoutItsTimer() throws Exception {
+        // Cancels the pending timers of the slow panels, and disables later ones.
+        browser.evaluateCondition("""
+        const schedule = window.setTimeout;
+        window.setTimeout = (task, delayMs) => (delayMs === 20000 ? 0 : schedule(task, delayMs));
+        document.dispatchEvent(new Event('visibilitychange'));
+        return true""");
+        browser.waitForText("#connection", "Live");
+
+        cluster.runCommand("desk", "position-limit", "X", "40", "--for", "CARRIER")
+                .assertSuccess();
+        try {
+            browser.waitForText("#limits", "75.0%");
+        } finally {
+            cluster.runCommand("desk", "position-limit", "X", "1000", "--for", "CARRIER")
+                    .assertSuccess();
+        }
+    }
+
+    @Test
     void failedBlockIsReportedWhileAnotherDialogIsOpen() throws Exception {
         selectMember("M8");
         browser.blockRequests("*/kill-switches/member/M8");

@@ -50,7 +50,12 @@ public final class RiskDesk extends MemberQueries {
 
     /** Commits {@code command} once per {@code key}, without waiting for it to be in force. */
     public Change submitCommand(String key, Command command) throws IOException {
-        return calls.callAuthority(new LedgerRequest.Submit(key, command));
+        return calls.callAuthority(new LedgerRequest.Submit(key, command, readLedgerTime()));
+    }
+
+    /** Returns the time against which shard 0 detects a command that a later one has overtaken. */
+    public long readLedgerTime() throws IOException {
+        return calls.callAuthority(new LedgerRequest.GetLedgerTime());
     }
 
     /**
@@ -58,8 +63,13 @@ public final class RiskDesk extends MemberQueries {
      * cause, completed, or after {@link #COMPLETION_TIMEOUT} still in progress with the names of the awaited groups.
      */
     public Change executeCommand(String key, Command command) throws IOException {
+        return executeCommand(key, command, readLedgerTime());
+    }
+
+    /** Like {@link #executeCommand(String, Command)}, for a command that was decided at an earlier {@link #readLedgerTime}. */
+    public Change executeCommand(String key, Command command, long decisionTimeNs) throws IOException {
         return GroupCalls.pollUntil(
-                submitCommand(key, command),
+                calls.callAuthority(new LedgerRequest.Submit(key, command, decisionTimeNs)),
                 () -> getChange(key),
                 change -> change.status() != Change.Status.IN_PROGRESS,
                 COMPLETION_TIMEOUT);

@@ -74,5 +74,7 @@ public interface GroupView {
         List<ExchangeInfo.KillSwitchInfo> listKillSwitches();
 
         LedgerProgress getProgress();
+
+        long getLogTimeNs();
     }
 }

@@ -1,5 +1,7 @@
 package io.tidemark.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.GroupView.LedgerView;
@@ -39,8 +41,17 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
     /**
      * Applies {@code command} once per {@code key}, at {@link #AUTHORITY_SHARD}. Poll {@link GetChange} while the result
      * is in progress.
+     *
+     * @param decisionTimeNs a result of {@link GetLedgerTime}. A command that arrives late is rejected if another has changed the same setting since then
      */
-    record Submit(String key, Command command) implements LedgerRequest<Change> {
+    record Submit(
+            String key,
+            Command command,
+            @JsonInclude(Include.NON_NULL) @Nullable Long decisionTimeNs) implements LedgerRequest<Change> {
+        public Submit(String key, Command command) {
+            this(key, command, /* decisionTimeNs= */ null);
+        }
+
         public Submit {
             if (!key.matches("[!-~]{1,128}")) {
                 throw new InvalidInputException(
@@ -168,6 +179,14 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         @Override
         public List<ExchangeInfo.KillSwitchInfo> readFrom(LedgerView ledger) {
             return ledger.listKillSwitches();
+        }
+    }
+
+    /** Reads the log time of a shard, which no clock step affects. */
+    record GetLedgerTime() implements LedgerRequest<Long> {
+        @Override
+        public Long readFrom(LedgerView ledger) {
+            return ledger.getLogTimeNs();
         }
     }
 

@@ -30,6 +30,19 @@ record ApiCall(HttpCall request, UserSession session, Endpoint replicaAddress) {
         return session.getDesk(replicaAddress);
     }
 
+    /** A request can wait in the socket of a paused node until its sender has given up and decided otherwise. */
+    RiskDesk getDeskUnlessAbandoned() throws IOException {
+        RiskDesk desk = getDesk();
+        if (request.isAbandoned()) {
+            throw new IOException("the client closed its connection before the change was sent");
+        }
+        return desk;
+    }
+
+    <T> Optional<T> parseHeader(String name, Function<String, T> parser) {
+        return Optional.ofNullable(request.findHeader(name)).map(text -> parseValue(name, text, parser));
+    }
+
     String getPathParameter(String name) {
         return request.getPathParameter(name);
     }

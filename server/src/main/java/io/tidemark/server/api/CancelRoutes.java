@@ -31,6 +31,6 @@ public final class CancelRoutes {
         }
 
         String account = call.readBody(CancelAllBody.class).account();
-        return Response.createJson(HTTP_OK, call.getDesk().cancelAllOrders(member, account));
+        return Response.createJson(HTTP_OK, call.getDeskUnlessAbandoned().cancelAllOrders(member, account));
     }
 }

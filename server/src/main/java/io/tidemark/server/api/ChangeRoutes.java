@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeRoutes {
     public static final String KEY_HEADER = "Idempotency-Key";
 
+    static final String LEDGER_TIME_HEADER = "Tidemark-Ledger-Time";
     private static final int HTTP_UNPROCESSABLE = 422;
 
     /** {@code transferId} is the idempotency key, in the same space as the ids of the binary protocol. */
@@ -168,7 +170,8 @@ public final class ChangeRoutes {
         if (body.amount() <= 0) {
             throw new InvalidInputException("amount " + Money.format(body.amount()) + " must be positive");
         }
-        Reason reason = call.getDesk().transferFunds(type, call.getMember(), body.transferId(), body.amount());
+        Reason reason =
+                call.getDeskUnlessAbandoned().transferFunds(type, call.getMember(), body.transferId(), body.amount());
         if (reason == Reason.NONE) {
             return Response.createJson(HTTP_OK, body);
         }
@@ -179,7 +182,13 @@ public final class ChangeRoutes {
     }
 
     static Response executeCommand(ApiCall call, Command command) throws IOException {
-        Change change = call.getDesk().executeCommand(getKey(call), command);
+        String key = getKey(call);
+        Optional<Long> requestedTimeNs = call.parseHeader(LEDGER_TIME_HEADER, ApiCall::parseInteger);
+        long decisionTimeNs = requestedTimeNs.isPresent()
+                ? requestedTimeNs.get()
+                : call.getDesk().readLedgerTime();
+        // The connection reveals a delay up to here, and the time any later one.
+        Change change = call.getDeskUnlessAbandoned().executeCommand(key, command, decisionTimeNs);
         return switch (change.status()) {
             case COMPLETED -> Response.createJson(HTTP_OK, change);
             case IN_PROGRESS ->

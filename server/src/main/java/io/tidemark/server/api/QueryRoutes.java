@@ -42,12 +42,15 @@ final class QueryRoutes {
         api.addQuery("/members/{member}/statements/{day}", Access.AUTHENTICATED, QueryRoutes::getStatement);
         api.addQuery("/statements/{day}", Access.READ_ONLY, QueryRoutes::listStatements);
         api.addQuery("/limits", Access.READ_ONLY, QueryRoutes::listLimits);
-        api.addQuery(
-                "/kill-switches",
-                Access.READ_ONLY,
-                call -> createList(call.getDesk().listKillSwitches()));
+        api.addQuery("/kill-switches", Access.READ_ONLY, QueryRoutes::listKillSwitches);
         api.addQuery("/changes", Access.READ_ONLY, QueryRoutes::listChanges);
         api.addQuery("/changes/{key}", Access.READ_ONLY, QueryRoutes::getChange);
+    }
+
+    private static Response listKillSwitches(ApiCall call) throws IOException {
+        long timeNs = call.getDesk().readLedgerTime();
+        return createList(call.getDesk().listKillSwitches())
+                .withHeader(ChangeRoutes.LEDGER_TIME_HEADER, Long.toString(timeNs));
     }
 
     private static Response listMembers(ApiCall call) throws IOException {

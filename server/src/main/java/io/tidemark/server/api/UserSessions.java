@@ -1,10 +1,10 @@
 package io.tidemark.server.api;
 
-import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Response;

@@ -28,16 +28,28 @@ public final class HttpCall {
     /** Only operators send lists of rows. */
     private static final int MAX_NON_OPERATOR_BODY_LENGTH = 60_000;
 
+    @FunctionalInterface
+    interface ClientProbe {
+        boolean hasClosed() throws IOException;
+    }
+
     private static final String BEARER_PREFIX = "Bearer ";
 
     private final ClassicHttpRequest message;
     private final Matcher path;
     private final @Nullable Principal principal;
+    private final ClientProbe probe;
 
-    HttpCall(ClassicHttpRequest message, Matcher path, @Nullable Principal principal) {
+    HttpCall(ClassicHttpRequest message, Matcher path, @Nullable Principal principal, ClientProbe probe) {
+        this.probe = probe;
         this.message = message;
         this.path = path;
         this.principal = principal;
+    }
+
+    /** Returns whether the client has closed its end of the connection. Blocks for 1 ms. */
+    public boolean isAbandoned() throws IOException {
+        return probe.hasClosed();
     }
 
     public Principal getPrincipal() {

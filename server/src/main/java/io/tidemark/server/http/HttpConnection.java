@@ -41,10 +41,11 @@ record HttpConnection(Socket socket, Router router, RequestMeter meter, Consumer
 
     /** Returns when either side has closed the connection. */
     void serveRequests(@Nullable SSLContext tlsContext) {
-        var service = new HttpService(
-                new DefaultHttpProcessor(new ResponseDate(), new ResponseContent(), new ResponseConnControl()),
-                new BasicHttpServerExpectationDecorator((request, trigger, context) -> serveRequest(request, trigger)));
         try (var connection = new MeteredConnection(tlsContext == null ? "http" : "https")) {
+            var service = new HttpService(
+                    new DefaultHttpProcessor(new ResponseDate(), new ResponseContent(), new ResponseConnControl()),
+                    new BasicHttpServerExpectationDecorator(
+                            (request, trigger, context) -> serveRequest(request, trigger, connection::isStale)));
             meter.beginRequest();
             socket.setTcpNoDelay(true);
             socket.setSoTimeout(READ_TIMEOUT_MS);
@@ -65,7 +66,7 @@ record HttpConnection(Socket socket, Router router, RequestMeter meter, Consumer
         }
     }
 
-    private void serveRequest(ClassicHttpRequest request, ResponseTrigger trigger)
+    private void serveRequest(ClassicHttpRequest request, ResponseTrigger trigger, HttpCall.ClientProbe probe)
             throws IOException, org.apache.hc.core5.http.HttpException {
         meter.endHead();
         HttpEntity body = request.getEntity();
@@ -73,7 +74,7 @@ record HttpConnection(Socket socket, Router router, RequestMeter meter, Consumer
             request.setEntity(
                     new InputStreamEntity(new BoundedDrain(body.getContent(), meter), /* contentType= */ null));
         }
-        Response response = router.createResponse(request, authenticationListener.andThen(meter::assignUser));
+        Response response = router.createResponse(request, authenticationListener.andThen(meter::assignUser), probe);
         meter.releaseBody(response.body().length);
         var message = new BasicClassicHttpResponse(response.status());
         response.headers().forEach(message::setHeader);

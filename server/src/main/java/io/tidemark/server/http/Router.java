@@ -59,17 +59,20 @@ public final class Router {
     }
 
     /** Tells {@code authenticationListener} of a valid token before the handler runs. */
-    Response createResponse(ClassicHttpRequest message, Consumer<Principal> authenticationListener) throws IOException {
-        Response response = runHandler(message, authenticationListener);
+    Response createResponse(
+            ClassicHttpRequest message, Consumer<Principal> authenticationListener, HttpCall.ClientProbe probe)
+            throws IOException {
+        Response response = runHandler(message, authenticationListener, probe);
         Map<String, String> headers = new HashMap<>(DEFAULT_HEADERS);
         headers.putAll(response.headers());
         return new Response(response.status(), headers, response.body());
     }
 
-    private Response runHandler(ClassicHttpRequest message, Consumer<Principal> authenticationListener)
+    private Response runHandler(
+            ClassicHttpRequest message, Consumer<Principal> authenticationListener, HttpCall.ClientProbe probe)
             throws IOException {
         try {
-            return routeRequest(message, authenticationListener);
+            return routeRequest(message, authenticationListener, probe);
         } catch (HttpException e) {
             Response error = Response.createError(e.getStatus(), String.valueOf(e.getMessage()));
             return e.getStatus() == HTTP_UNAUTHORIZED ? error.withHeader("WWW-Authenticate", "Bearer") : error;
@@ -81,7 +84,8 @@ public final class Router {
         }
     }
 
-    private Response routeRequest(ClassicHttpRequest message, Consumer<Principal> authenticationListener)
+    private Response routeRequest(
+            ClassicHttpRequest message, Consumer<Principal> authenticationListener, HttpCall.ClientProbe probe)
             throws IOException {
         String path = String.valueOf(HttpCall.parseTarget(message).getPath());
         String method = message.getMethod().equals("HEAD") ? "GET" : message.getMethod();
@@ -95,7 +99,7 @@ public final class Router {
                     if (principal != null) {
                         authenticationListener.accept(principal);
                     }
-                    return route.handler().handleRequest(new HttpCall(message, matcher, principal));
+                    return route.handler().handleRequest(new HttpCall(message, matcher, principal, probe));
                 }
                 allowedMethods.add(route.method());
             }
