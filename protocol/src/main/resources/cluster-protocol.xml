@@ -167,7 +167,7 @@
     <field name="amount" id="2" type="int64"/>
     <field name="allowance" id="3" type="int64" description="The allowance in force, which a trim may have lowered"/>
     <field name="epoch" id="4" type="int32"/>
-    <field name="allocationNumber" id="5" type="int32" description="The count of Allocations applied to the slice"/>
+    <field name="allocationNumber" id="5" type="int32" description="The count of Allocations applied to the slice, modulo 2^32"/>
     <field name="provisionalAmount" id="6" type="int64" sinceVersion="2" description="At allowance 0, what is frozen for requests that their engines may still refuse"/>
   </sbe:message>
 
@@ -192,6 +192,7 @@
     <field name="threshold" id="2" type="int64"/>
     <field name="returnedTotal" id="3" type="int64" description="The sum of the returns of this holder that threshold includes"/>
     <field name="epoch" id="4" type="int32"/>
+    <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="The loans of the other holders, which a cancel there can free"/>
   </sbe:message>
 
   <!-- Gateway to shard. It also gives up the leases of all older epochs. -->
@@ -238,11 +239,13 @@
   <sbe:message name="StepPermitResponse" id="241">
     <field name="member" id="1" type="int32"/>
     <field name="granted" id="2" type="Flag"/>
+    <field name="stepLoss" id="3" type="int64" sinceVersion="4" description="If granted, the stepLoss of the latest return"/>
   </sbe:message>
 
   <!-- From the permit's holder to the shard, and from there to the gateways that were refused. -->
   <sbe:message name="StepPermitReturn" id="242">
     <field name="member" id="1" type="int32"/>
+    <field name="stepLoss" id="2" type="int64" sinceVersion="4" description="From the holder: the loss of finished steps that counts against later ones"/>
   </sbe:message>
 
   <!-- Shard to gateway, on a shortfall: cancel the member's opening orders, newest first, until those not being

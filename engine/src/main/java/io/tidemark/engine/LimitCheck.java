@@ -131,9 +131,13 @@ final class LimitCheck {
             boolean isOpening,
             Reason refusal) {
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
-        if (refusal != Reason.NONE || quantity <= order.getFilledQuantity()) {
+        // A halt may have begun while a replace waited for its lots. It must refuse the replace, and leave the order.
+        Reason reason = refusal == Reason.NONE && !order.isUndecided()
+                ? matcher.getReferenceData().getRefusal(order.getContract())
+                : refusal;
+        if (reason != Reason.NONE || quantity <= order.getFilledQuantity()) {
             lots.releaseLots(order, Math.max(0, extraLots));
-            refuseVersion(order, refusal == Reason.NONE ? Reason.INVALID_QUANTITY : refusal);
+            refuseVersion(order, reason == Reason.NONE ? Reason.INVALID_QUANTITY : reason);
         } else if (order.isUndecided()) {
             order.setUndecided(false);
             order.setDeadlineNs(holder.getParkDeadlineNs());

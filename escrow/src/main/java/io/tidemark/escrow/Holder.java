@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -27,6 +28,10 @@ import org.agrona.DirectBuffer;
 public final class Holder {
     /** Keeps the sum of all queued claims within a {@code long}. */
     private static final long MAX_QUEUED_CLAIM = 1L << 44;
+
+    // A slice repeats at most 10 denied requests a second, in bursts of 50.
+    private static final long RECHECK_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_RECHECK_CHARGE_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final int group;
     private final OpeningAllocation opening;
@@ -108,6 +113,7 @@ public final class Holder {
         if (tryTake(slice, amount, arrivalNs)) {
             return ClaimResult.GRANTED;
         }
+        expireDoubtfulDenial(slice, amount, arrivalNs);
         if (isDenied(slice, amount, arrivalNs)) {
             return ClaimResult.DENIED;
         }
@@ -340,6 +346,10 @@ public final class Holder {
         slice.enforceAllowance();
         slice.idle = Math.addExact(slice.idle, allocation.amount());
         slice.grantedTotal += allocation.amount();
+        if (allocation.amount() > 0 && slice.recheckChargeEndNs > nowNs) {
+            // Only a repetition that fails counts against the rate limit.
+            slice.recheckChargeEndNs -= RECHECK_CHARGE_NS;
+        }
         if (slice.requestTimeNs != Slice.NO_REQUEST && allocation.requestNumber() == slice.requestCount) {
             updateShortage(slice, allocation);
             refillTime.addSample(nowNs - slice.requestTimeNs - allocation.requestAgeNs());
@@ -374,6 +384,8 @@ public final class Holder {
         slice.denialThreshold = SaturatingMath.add(denial.threshold(), unseenReturns);
         // The response to an early request would revoke the denial, and the next claim would ask again.
         slice.refillCeiling = 0;
+        slice.lentElsewhere = ResourceIds.isFunds(slice.resource) ? Math.max(0, denial.lentElsewhere()) : 0;
+        slice.denialRequestTimeNs = slice.requestTimeNs;
         slice.requestTimeNs = Slice.NO_REQUEST;
         grantParkedClaims(slice);
         if (ResourceIds.isFunds(slice.resource)) {
@@ -386,6 +398,17 @@ public final class Holder {
             expireDenial(slice);
         }
         markDirty(slice);
+    }
+
+    /** A cancel at another holder is confirmed to its client before the ledger's revocation of a denial can arrive here. */
+    private void expireDoubtfulDenial(Slice slice, long amount, long arrivalNs) {
+        if (amount >= slice.denialThreshold
+                && amount - slice.denialThreshold < slice.lentElsewhere
+                && arrivalNs > slice.denialRequestTimeNs
+                && slice.recheckChargeEndNs < nowNs + MAX_RECHECK_CHARGE_NS) {
+            slice.recheckChargeEndNs = Math.max(slice.recheckChargeEndNs, nowNs) + RECHECK_CHARGE_NS;
+            expireDenial(slice);
+        }
     }
 
     private void denyParkedClaims(Slice slice) {

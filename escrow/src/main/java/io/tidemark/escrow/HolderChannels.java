@@ -61,7 +61,8 @@ final class HolderChannels {
                 .resource(pool.resource)
                 .threshold(threshold)
                 .returnedTotal(loan.returnedTotal)
-                .epoch(loan.epoch);
+                .epoch(loan.epoch)
+                .lentElsewhere(pool.getOutstanding() - loan.outstanding);
         writer.send(loan.holder, denialEncoder);
     }
 

@@ -55,7 +55,7 @@ final class LimitBalancer {
         }
         for (Loan loan : pool.loans) {
             if (loan.isFenced) {
-                loan.awaitedNumber = Integer.MAX_VALUE;
+                loan.awaitedNumber = Long.MAX_VALUE;
             } else if (loan.outstanding != 0 || loan.idleLimit > 0) {
                 loan.awaitedNumber = loan.allocationNumber + 1;
                 holders.sendSweep(pool, loan);

@@ -1,5 +1,6 @@
 package io.tidemark.escrow;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -33,16 +34,16 @@ final class Loan {
     long grantedTotal;
     long returnedTotal;
     long denialThreshold = NO_DENIAL;
-    int allocationNumber;
+    long allocationNumber;
 
     /** The latest allocation that requires a return, or 0 once the holder has answered it. */
-    private int lastCutNumber;
+    private long lastCutNumber;
 
     /** Since when the holder has owed a return and sent none. */
     private long returnDueSinceNs;
 
     /** The allocation that the holder must answer before a withdrawal or a new limit is acknowledged, or 0. */
-    int awaitedNumber;
+    long awaitedNumber;
 
     boolean isFenced;
 
@@ -104,8 +105,9 @@ final class Loan {
         return requiresReturn;
     }
 
-    /** Applies a return that the holder sent with {@code keptAllowance} in force, after {@code seenNumber} allocations. */
-    void recordReturn(long amount, long keptAllowance, int seenNumber, long nowNs) {
+    /** Applies a return that the holder sent with {@code keptAllowance} in force, after {@code seenCount} allocations modulo 2^32. */
+    void recordReturn(long amount, long keptAllowance, int seenCount, long nowNs) {
+        long seenNumber = allocationNumber - ((int) allocationNumber - seenCount);
         returnedTotal += amount;
         if (seenNumber >= awaitedNumber) {
             awaitedNumber = 0;
@@ -144,10 +146,10 @@ final class Loan {
             output.writeLong(grantedTotal);
             output.writeLong(returnedTotal);
             output.writeLong(denialThreshold);
-            output.writeInt(allocationNumber);
-            output.writeInt(lastCutNumber);
+            output.writeLong(allocationNumber);
+            output.writeLong(lastCutNumber);
             output.writeLong(returnDueSinceNs);
-            output.writeInt(awaitedNumber);
+            output.writeLong(awaitedNumber);
             output.writeBoolean(isFenced);
             output.writeLong(provisional);
             output.writeLong(demand);
@@ -166,14 +168,18 @@ final class Loan {
             loan.grantedTotal = input.readLong();
             loan.returnedTotal = input.readLong();
             loan.denialThreshold = input.readLong();
-            loan.allocationNumber = input.readInt();
-            loan.lastCutNumber = input.readInt();
+            loan.allocationNumber = readNumber(input);
+            loan.lastCutNumber = readNumber(input);
             loan.returnDueSinceNs = input.readLong();
-            loan.awaitedNumber = input.readInt();
+            loan.awaitedNumber = readNumber(input);
             loan.isFenced = input.readBoolean();
             loan.provisional = input.readLong();
             loan.demand = input.readLong();
         }
         return loan;
+    }
+
+    private static long readNumber(DataInput input) throws IOException {
+        return Snapshots.getVersion(input) >= 4 ? input.readLong() : input.readInt();
     }
 }

@@ -76,7 +76,7 @@ final class Rebalancer {
         long budget = Math.min(pool.getGrantable() - pool.getGrantable() / 8, AllocationPolicy.toLevel(allowanceTotal));
         for (Loan loan : pool.loans) {
             if (loan.isFenced) {
-                loan.awaitedNumber = Integer.MAX_VALUE;
+                loan.awaitedNumber = Long.MAX_VALUE;
             } else if (loan.outstanding != 0 || loan.idleLimit > 0) {
                 long allowance = loan.isCutUnanswered() ? 0 : loan.allowance;
                 loan.awaitedNumber = loan.allocationNumber + 1;

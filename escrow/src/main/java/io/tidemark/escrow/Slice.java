@@ -1,6 +1,7 @@
 package io.tidemark.escrow;
 
 import io.tidemark.margin.MarginMath;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -80,6 +81,14 @@ public final class Slice {
     /** Null unless the latest answer of the ledger showed a shortage. */
     @Nullable
     Shortage shortage;
+
+    /** As of the latest denial: what the other holders had, and when its request was sent. */
+    long lentElsewhere;
+
+    long denialRequestTimeNs;
+
+    /** The rate limit of the requests that repeat a denied one is used up until this time. */
+    long recheckChargeEndNs;
 
     int allocationNumber;
     long requestCount;
@@ -232,6 +241,10 @@ public final class Slice {
         output.writeLong(firstDemandWindow);
         output.writeLong(reportedDemand);
         output.writeBoolean(isReportDue);
+        output.writeBoolean(lentElsewhere != 0 || recheckChargeEndNs != 0);
+        if (lentElsewhere != 0 || recheckChargeEndNs != 0) {
+            Snapshots.writeLongs(output, lentElsewhere, denialRequestTimeNs, recheckChargeEndNs);
+        }
         boolean hasRareFields = provisional != 0 || isProvisionalReported || returning != 0 || isReturnDue;
         output.writeBoolean(hasRareFields);
         if (hasRareFields) {
@@ -265,6 +278,11 @@ public final class Slice {
         slice.firstDemandWindow = input.readLong();
         slice.reportedDemand = input.readLong();
         slice.isReportDue = input.readBoolean();
+        if (Snapshots.getVersion(input) >= 4 && input.readBoolean()) {
+            slice.lentElsewhere = input.readLong();
+            slice.denialRequestTimeNs = input.readLong();
+            slice.recheckChargeEndNs = input.readLong();
+        }
         if (input.readBoolean()) {
             slice.provisional = input.readLong();
             slice.isProvisionalReported = input.readBoolean();

@@ -48,15 +48,28 @@ class EscrowTest {
     }
 
     @Test
-    void exhaustedMemberIsDeniedLocallyUntilCreditIsReleasedElsewhere() {
-        escrow.completeClaim(0, CAPACITY);
-        escrow.completeClaim(1, 10);
+    void exhaustedMemberIsDeniedLocallyIfNoReleaseElsewhereCanCoverTheClaim() {
+        escrow.completeClaim(1, CAPACITY);
+        escrow.completeClaim(1, 1);
         long messageCount = escrow.messageCount;
         for (int amount = 1_000; amount > 0; amount--) {
             escrow.advanceTime(SECOND_NS);
             assertThat(escrow.completeClaim(1, amount)).isEqualTo(DENIED);
         }
         assertThat(escrow.messageCount).isEqualTo(messageCount);
+    }
+
+    @Test
+    void exhaustedMemberIsDeniedLocallyUntilCreditIsReleasedElsewhere() {
+        escrow.completeClaim(0, CAPACITY);
+        escrow.completeClaim(1, 10);
+        long messageCount = escrow.messageCount;
+        for (int amount = 1_000; amount > 0; amount--) {
+            escrow.advanceTime(SECOND_NS / 1_000);
+            assertThat(escrow.completeClaim(1, amount)).isEqualTo(DENIED);
+        }
+        // A burst of 50 requests and 10 more in this second, each with its denial.
+        assertThat(escrow.messageCount).isLessThanOrEqualTo(messageCount + 2 * 61);
 
         escrow.release(0, 10);
         escrow.deliverAll();

@@ -180,7 +180,9 @@ final class Admission {
     private Reason evaluateNewOrder(Request request, AccountState account, Reason denial) {
         Reason violation = validateNewOrder(request, account);
         if (violation != Reason.NONE) {
-            return violation;
+            // Operators' changes complete without a fenced gateway, so its settings may be out of date.
+            Reason epochOutcome = dependsOnSettings(violation) ? credit.checkEpoch(request, account) : Reason.NONE;
+            return epochOutcome == Reason.NONE ? violation : epochOutcome;
         }
         if (request.isAutomaticEffect) {
             request.isOpening = !isCoveredByPosition(request, account);
@@ -337,6 +339,13 @@ final class Admission {
         return account.isBlocked ? Reason.KILL_SWITCH : Reason.NONE;
     }
 
+    private static boolean dependsOnSettings(Reason violation) {
+        return switch (violation) {
+            case UNKNOWN_CONTRACT, HALTED, PRICE_LIMIT, MAX_ORDER_SIZE, KILL_SWITCH -> true;
+            default -> false;
+        };
+    }
+
     private boolean isCoveredByPosition(Request request, AccountState account) {
         return positions.getUnreservedLots(account.index, request.contract, !request.isBuy) >= request.quantity;
     }
@@ -382,6 +391,10 @@ final class Admission {
                     request.price);
             return Reason.NONE;
         }
+        if (dependsOnConversion(request, order)) {
+            credit.abandonClaim(request, account);
+            return engines.isResponsive(order.contract) ? Request.PARKED : Reason.ENGINE_UNAVAILABLE;
+        }
         request.isOpening = isOpeningReplace(request, order);
         int extraLots = exposure.computeExtraLots((int) request.quantity, request.isOpening);
         return request.isOpening
@@ -397,6 +410,14 @@ final class Admission {
                                 order, exposure.computeExtraLots((int) request.quantity, /* isOpening= */ false)));
     }
 
+    /** Returns whether the replace closes if a position limit refuses the earlier ones that turn the close into an opening order. */
+    private boolean dependsOnConversion(Request request, Order order) {
+        return !order.isOpening
+                && exposure.computeFigures(order).isLatestOpening()
+                && !exposure.hasCoveredOpeningVersion()
+                && !exceedsPosition(order, exposure.computeExtraLots((int) request.quantity, /* isOpening= */ false));
+    }
+
     private boolean exceedsPosition(Order close, int extraLots) {
         return extraLots > 0
                 && extraLots > positions.getUnreservedLots(close.account, close.contract, close.isLongSide());
@@ -406,7 +427,8 @@ final class Admission {
         Reason violation = request.price == Messages.NO_PRICE
                 ? Reason.INVALID_PRICE
                 : contracts.validateTerms(order.contract, request.price, request.quantity);
-        if (violation != Reason.NONE) {
+        // An order that was accepted before the price limits were narrowed can still be reduced.
+        if (violation != Reason.NONE && !(violation == Reason.PRICE_LIMIT && isReduction(request, account))) {
             return violation;
         }
         if (request.quantity <= order.filledQuantity) {

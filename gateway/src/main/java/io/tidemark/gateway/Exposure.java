@@ -25,6 +25,7 @@ final class Exposure {
     private int openingLots;
     private boolean isLatestOpening;
     private int gatewayQuantity;
+    private boolean hasCoveredOpeningVersion;
 
     /** Computes the figures of {@code order}, which replace those of the previous call. */
     Exposure computeFigures(Order order) {
@@ -33,11 +34,13 @@ final class Exposure {
         cents = 0;
         closingLots = 0;
         openingLots = 0;
+        hasCoveredOpeningVersion = false;
         gatewayQuantity = order.isOpening ? order.gatewayQuantity : 0;
         addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice, order.isOpening);
         for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == UnconfirmedRequest.Kind.AMENDMENT) {
                 gatewayQuantity = Math.max(gatewayQuantity, pending.isOpening ? pending.gatewayQuantity : 0);
+                hasCoveredOpeningVersion |= pending.isOpening && pending.gatewayQuantity == pending.quantity;
                 addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice, pending.isOpening);
             }
         }
@@ -55,6 +58,11 @@ final class Exposure {
 
     boolean isLatestOpening() {
         return isLatestOpening;
+    }
+
+    /** Returns whether the gateway's slices of the limits cover an unconfirmed opening version. */
+    boolean hasCoveredOpeningVersion() {
+        return hasCoveredOpeningVersion;
     }
 
     /** Returns the most that the order can still spend of the gateway's slices of the limits. */

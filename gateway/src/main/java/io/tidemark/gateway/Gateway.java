@@ -387,6 +387,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         massCancelConfirmations.sendProbes();
         reserves.adjustDueReserves();
         reserveReviews.runPassStep();
+        if (lifecycle.pollDecidedConversion()) {
+            parkedRequests.retryLeaseWaits();
+        }
         parkedRequests.endEntry();
         reserves.getExits().returnUnusedPermits();
         holder.endEntry();

@@ -25,6 +25,9 @@ final class OrderLifecycle {
     private final EventWriter events;
     private final Exposure exposure = new Exposure();
 
+    /** False between entries. */
+    private boolean hasDecidedConversion;
+
     OrderLifecycle(
             AccountStates accounts,
             Contracts contracts,
@@ -140,6 +143,13 @@ final class OrderLifecycle {
         engines.requestRemoval(order, reason);
     }
 
+    /** Returns whether the conversion of a close was confirmed, refused or dropped since the previous call. */
+    boolean pollDecidedConversion() {
+        boolean result = hasDecidedConversion;
+        hasDecidedConversion = false;
+        return result;
+    }
+
     void onAdmitted(OrderAdmittedDecoder report) {
         Order order = orders.getByKey(report.orderKey());
         AccountState account = accounts.getAccount(order.account);
@@ -163,6 +173,7 @@ final class OrderLifecycle {
         UnconfirmedRequest version = pendingRequests.removeFirst(order);
         Invariant.check(version.isAtEngine(), "an engine answers an amendment", order.key);
         addProvisional(order, account, -version.provisionalCents);
+        hasDecidedConversion |= version.isOpening && !order.isOpening;
         if (report.reason() == Reason.NONE) {
             order.quantity = version.quantity;
             order.gatewayQuantity = version.gatewayQuantity;
@@ -274,6 +285,7 @@ final class OrderLifecycle {
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
         while (order.firstPending != null && order.firstPending.isAtEngine()) {
             addProvisional(order, account, -order.firstPending.provisionalCents);
+            hasDecidedConversion |= order.firstPending.isOpening && !order.isOpening;
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         if (order.cancelRequestId != 0) {

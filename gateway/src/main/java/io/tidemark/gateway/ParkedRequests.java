@@ -101,7 +101,7 @@ final class ParkedRequests {
         resumeQueue(account);
     }
 
-    /** Evaluates the requests that wait for a lease again. */
+    /** Evaluates the requests that wait for a lease, a step's permit or a conversion again. */
     void retryLeaseWaits() {
         if (leaseDeadlineNs == StateMachine.NO_DEADLINE) {
             return;
@@ -248,6 +248,8 @@ final class ParkedRequests {
     private void scheduleLeaseTimeout(AccountState account) {
         if (isWaitingForLease(account)) {
             long timeoutNs = getQueue(account).getFirst().arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
+            // A replace that waits for its order's conversion has no timeout, but its engine may become unresponsive.
+            timeoutNs = timeoutNs > nowNs ? timeoutNs : nowNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
             leaseDeadlineNs = Math.min(leaseDeadlineNs, timeoutNs);
         }
     }

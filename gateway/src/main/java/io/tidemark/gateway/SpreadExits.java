@@ -47,7 +47,7 @@ final class SpreadExits {
         /** The positions before the first step, and those opened since. Both are valued at the current marks. */
         PositionStore baseline = new PositionStore();
 
-        /** What the fills of the exit have lost far from the mark. */
+        /** What the fills of this and the member's earlier exits have lost far from the mark. */
         long lossCents;
 
         /** What the first step needed if it was one lot, which may break a spread of many lots. */
@@ -109,6 +109,9 @@ final class SpreadExits {
         if (!permits.isHeld(account.member.index)) {
             return permits.requestPermit(account.member.index) ? StepResult.AWAITS_PERMIT : StepResult.REFUSED;
         }
+        if (!account.isExitingSpread) {
+            permits.setStepLoss(account.member.index, 0);
+        }
         addExit(account, exit);
         exit.isLastStepLong = isLong;
         exit.singleLotCents = singleLotCents;
@@ -145,7 +148,9 @@ final class SpreadExits {
     /** Ends the account's exit if the other leg has followed, or the step was cancelled. */
     void reviewExit(AccountState account, long deficit) {
         Exit exit = getOrCreateExit(account);
-        if (computeUnfundedIncrease(account, exit, deficit) + exit.lossCents <= 0) {
+        long unfundedCents = computeUnfundedIncrease(account, exit, deficit);
+        if (unfundedCents <= 0) {
+            permits.setStepLoss(account.member.index, exit.lossCents + unfundedCents);
             exitsByAccount.remove(account.index);
             setExiting(account, false);
         }
@@ -226,6 +231,7 @@ final class SpreadExits {
         Exit exit = exitsByAccount.get(account.index);
         if (exit == null) {
             exit = new Exit();
+            exit.lossCents = permits.getStepLoss(account.member.index);
             PositionStore held = positions.getHeldLots();
             for (int entry = 0; entry < held.getEntryCount(account.index); entry++) {
                 int contract = held.getEntryContract(account.index, entry);

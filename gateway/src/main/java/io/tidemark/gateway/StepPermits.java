@@ -11,6 +11,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 
 /** A gateway takes an unfunded step only while it holds the member's permit, which the shard lends to one gateway at a time. */
@@ -23,6 +25,9 @@ final class StepPermits {
     private final BitSet heldPermits = new BitSet();
     private final BitSet refusedPermits = new BitSet();
 
+    /** By member, the loss of finished steps that no exit counts. It travels with the permit. */
+    private final Map<Integer, Long> stepLosses = new TreeMap<>();
+
     StepPermits(GroupLayout layout, MessageWriter writer) {
         this.layout = layout;
         this.writer = writer;
@@ -30,6 +35,18 @@ final class StepPermits {
 
     boolean isHeld(int member) {
         return heldPermits.get(member);
+    }
+
+    long getStepLoss(int member) {
+        return stepLosses.getOrDefault(member, 0L);
+    }
+
+    void setStepLoss(int member, long cents) {
+        if (cents > 0) {
+            stepLosses.put(member, CloseReserves.capCents(cents));
+        } else {
+            stepLosses.remove(member);
+        }
     }
 
     /** Asks the shard for the permit. Returns false if another gateway is known to hold it. */
@@ -46,6 +63,7 @@ final class StepPermits {
     void onResponse(StepPermitResponseDecoder response) {
         requestedPermits.clear(response.member());
         (response.granted() == Flag.TRUE ? heldPermits : refusedPermits).set(response.member());
+        setStepLoss(response.member(), getStepLoss(response.member()) + Math.max(0, response.stepLoss()));
     }
 
     void onReturned(int member) {
@@ -58,7 +76,10 @@ final class StepPermits {
                 heldPermits.clear(member);
                 writer.send(
                         getShardGroup(member),
-                        writer.begin(new StepPermitReturnEncoder()).member(member));
+                        writer.begin(new StepPermitReturnEncoder())
+                                .member(member)
+                                .stepLoss(getStepLoss(member)));
+                stepLosses.remove(member);
             }
         }
     }
@@ -67,12 +88,19 @@ final class StepPermits {
         Snapshots.writeBits(output, requestedPermits);
         Snapshots.writeBits(output, heldPermits);
         Snapshots.writeBits(output, refusedPermits);
+        Snapshots.writeEach(output, stepLosses.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
+        });
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readBits(input, requestedPermits);
         Snapshots.readBits(input, heldPermits);
         Snapshots.readBits(input, refusedPermits);
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readEach(input, () -> stepLosses.put(input.readInt(), input.readLong()));
+        }
     }
 
     private int getShardGroup(int member) {

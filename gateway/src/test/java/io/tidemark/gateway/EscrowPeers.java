@@ -154,7 +154,9 @@ final class EscrowPeers {
                     .member();
             byte[] grant = Messages.encode(
                     new StepPermitResponseEncoder(),
-                    message -> message.member(member).granted(Messages.toFlag(true)));
+                    message -> message.member(member)
+                            .granted(Messages.toFlag(true))
+                            .stepLoss(0));
             inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
         } else if (templateId == FillAckDecoder.TEMPLATE_ID) {
             grantReserve(envelope, Messages.wrapDecoder(new FillAckDecoder(), envelope.message(), 0), nowNs);

@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.StepPermitResponseEncoder;
+import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Lends each member's permit for an unfunded step out of a spread to one gateway at a time. A fence does not end it, as the exposure stays. */
 final class GrantedStepPermits {
@@ -17,6 +19,9 @@ final class GrantedStepPermits {
 
     private final Shard shard;
     private final Map<Integer, Permit> permitsByMember = new TreeMap<>();
+
+    /** By member, while no gateway has its permit: the loss of finished steps that counts against later ones. */
+    private final Map<Integer, Long> stepLosses = new TreeMap<>();
 
     GrantedStepPermits(Shard shard) {
         this.shard = shard;
@@ -26,25 +31,42 @@ final class GrantedStepPermits {
         Permit permit = permitsByMember.computeIfAbsent(member, key -> new Permit(gateway, new BitSet()));
         boolean isGranted = permit.gateway() == gateway;
         permit.refusedGateways().set(gateway, !isGranted);
+        Long stepLoss = isGranted ? stepLosses.remove(member) : null;
         shard.writer.send(
                 gateway,
                 shard.writer
                         .begin(new StepPermitResponseEncoder())
                         .member(member)
-                        .granted(Messages.toFlag(isGranted)));
+                        .granted(Messages.toFlag(isGranted))
+                        .stepLoss(stepLoss == null ? 0 : stepLoss));
     }
 
-    void onReturn(int gateway, int member) {
+    void onReturn(int gateway, StepPermitReturnDecoder message) {
+        int member = message.member();
         Permit permit = permitsByMember.get(member);
         if (permit != null && permit.gateway() == gateway) {
             permitsByMember.remove(member);
-            StepPermitReturnEncoder notice =
-                    shard.writer.begin(new StepPermitReturnEncoder()).member(member);
+            if (message.stepLoss() > 0) {
+                stepLosses.put(member, message.stepLoss());
+            }
+            StepPermitReturnEncoder notice = shard.writer
+                    .begin(new StepPermitReturnEncoder())
+                    .member(member)
+                    .stepLoss(0);
             permit.refusedGateways().stream().forEach(refused -> shard.writer.send(refused, notice));
         }
     }
 
+    /** Follows a settlement. */
+    void forgetStepLosses(IntPredicate isInMarginCall) {
+        stepLosses.keySet().removeIf(member -> !isInMarginCall.test(member));
+    }
+
     void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, stepLosses.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
+        });
         Snapshots.writeEach(output, permitsByMember.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             output.writeInt(entry.getValue().gateway());
@@ -53,6 +75,9 @@ final class GrantedStepPermits {
     }
 
     void readSnapshot(DataInput input) throws IOException {
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readEach(input, () -> stepLosses.put(input.readInt(), input.readLong()));
+        }
         Snapshots.readEach(input, () -> {
             int member = input.readInt();
             Permit permit = new Permit(input.readInt(), new BitSet());

@@ -253,10 +253,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         Messages.wrapDecoder(new StepPermitRequestDecoder(), buffer, offset)
                                 .member());
             case StepPermitReturnDecoder.TEMPLATE_ID ->
-                stepPermits.onReturn(
-                        sourceGroup,
-                        Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset)
-                                .member());
+                stepPermits.onReturn(sourceGroup, Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset));
             case PositionQueryDecoder.TEMPLATE_ID -> members.sendPositionTotals(sourceGroup);
             case RelayRequestDecoder.TEMPLATE_ID ->
                 MarkRelay.relayEvents(
@@ -302,7 +299,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         leases.endEntry();
         feeds.getGatewayPositions().releaseReclaimedEpochs();
         corrector.runSlice(monitor::onFiguresChanged);
+        int tradingDay = getTradingDay();
         settlement.settleIfReady();
+        if (tradingDay != getTradingDay()) {
+            stepPermits.forgetStepLosses(member -> members.getMember(member).getMarginCall() > 0);
+        }
         deficits.publishChanges();
         recorder.followSettlement();
         monitor.reviewFeeds();

@@ -206,6 +206,25 @@ class CloseFundingTest {
     }
 
     @Nested
+    class TwoAccounts extends HedgedAccountTest {
+        TwoAccounts() {
+            super("0", positions -> positions.add(0, X1, 1, 1).add(1, X1, 100, 100));
+        }
+
+        @Test
+        void lossOfAFinishedStepCountsAgainstStepsOfOtherAccountsUntilASettlement() {
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 1, "100"), createClose(X1, Side.SELL, 1, "100"));
+            assertSucceeds(createCounterOrder(X1, Side.SELL, 1, "101.25"), createClose(X1, Side.BUY, 1, "101.25"));
+            assertSucceeds(createDeposit("12.50"));
+            var step = createOrder(1, X1, Side.SELL, Effect.CLOSE, 9, "100");
+
+            assertResponse(createOrder(1, X1, Side.SELL, Effect.CLOSE, 10, "100"), Reason.INSUFFICIENT_FUNDS);
+            assertSucceeds(step, createCancel(step), createCommand(Command.Settle.createAtMarks()));
+            assertResponse(createOrder(1, X1, Side.SELL, Effect.CLOSE, 10, "100"), Reason.NONE);
+        }
+    }
+
+    @Nested
     class NoAvailableFunds extends HedgedAccountTest {
         NoAvailableFunds() {
             super("15000", positions -> positions.add(0, X1, 51, 50).add(0, Y, 1, 0));

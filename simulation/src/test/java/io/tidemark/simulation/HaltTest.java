@@ -113,6 +113,16 @@ class HaltTest extends ScriptedTest {
                 .containsOnly(Prices.parse(expected));
     }
 
+    @Test
+    void orderOutsideNarrowedLimitsCanBeReduced() {
+        var order = createBuy(0, 10, "92");
+        assertSucceeds(order, createLimits("C0", "95", "105"));
+
+        assertResponse(createReplace(order, 11, "92"), Reason.PRICE_LIMIT);
+        assertResponse(createReplace(order, 2, "93"), Reason.PRICE_LIMIT);
+        assertResponse(createReplace(order, 2, "92"), Reason.NONE);
+    }
+
     private SimulatedRequest createHalt(@Nullable String product, boolean isHalted) {
         return createCommand(new Command.SetHalt(product, isHalted));
     }

@@ -130,9 +130,10 @@ final class LoanBook {
     void addReturn(int holder, CreditReturnDecoder creditReturn) {
         Loan loan = getLoan(getLoans(creditReturn.resource()), holder, creditReturn.epoch());
         loan.addOutstanding(-creditReturn.amount());
-        loan.allocationCount = Math.max(loan.allocationCount, creditReturn.allocationNumber());
+        // The numbers wrap, so only their differences count.
+        loan.allocationCount += Math.max(0, creditReturn.allocationNumber() - loan.allocationCount);
         while (!loan.unansweredRecalls.isEmpty()
-                && loan.unansweredRecalls.element().allocationNumber() <= creditReturn.allocationNumber()) {
+                && loan.unansweredRecalls.element().allocationNumber() - creditReturn.allocationNumber() <= 0) {
             loan.lastReclaimedTime = Math.max(
                     loan.lastReclaimedTime, loan.unansweredRecalls.remove().time());
         }

@@ -27,6 +27,7 @@ final class CloseReserveModel {
     private final CloseCalculator calculator;
     private final IntFunction<PositionStore> closingLotsOfAccount;
     private final long[] reserves;
+    private final long[] finishedStepLosses;
     private final Map<Integer, Exit> exitsByAccount = new HashMap<>();
 
     CloseReserveModel(
@@ -40,6 +41,7 @@ final class CloseReserveModel {
         this.closingLotsOfAccount = closingLotsOfAccount;
         calculator = new CloseCalculator(data, portfolio);
         reserves = new long[data.getAccountCount()];
+        finishedStepLosses = new long[data.getMemberCount()];
     }
 
     long sumReserves(int member) {
@@ -67,7 +69,12 @@ final class CloseReserveModel {
                 return Optional.empty();
             }
             exit = new Exit(
-                    copyPositions(account), 0, lots == 1 && deficit == 0 ? increase : 0, isLong, contract, isLong);
+                    copyPositions(account),
+                    finishedStepLosses[data.getAccountMember(account)],
+                    lots == 1 && deficit == 0 ? increase : 0,
+                    isLong,
+                    contract,
+                    isLong);
         } else if (exit.isLastStepLong() == isLong && computeRise(account, exit) + deficit > 0) {
             return Optional.empty();
         }
@@ -114,7 +121,9 @@ final class CloseReserveModel {
     void resizeReserve(int account, long availableCents) {
         long deficit = computeDeficit(account);
         Exit exit = exitsByAccount.get(account);
-        if (exit != null && computeRise(account, exit) + Math.max(0, deficit) + exit.lossCents() <= 0) {
+        if (exit != null && computeRise(account, exit) + Math.max(0, deficit) <= 0) {
+            finishedStepLosses[data.getAccountMember(account)] =
+                    Math.max(0, exit.lossCents() + computeRise(account, exit) + Math.max(0, deficit));
             exitsByAccount.remove(account);
         }
         reserves[account] += deficit <= availableCents ? deficit : 0;
