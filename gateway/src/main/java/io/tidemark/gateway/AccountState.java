@@ -34,7 +34,7 @@ final class AccountState {
     /** Owned by {@link PositionTable}. */
     int firstPositionRow = PositionTable.NO_ROW;
 
-    // Owned by Positions: the lots held in all contracts, and the open lots of the live closes.
+    // Owned by Positions: the lots held in all contracts, and the open lots that the close reserve counts.
     long longLots;
     long shortLots;
     long closingLots;

@@ -172,6 +172,7 @@ final class Admission {
         request.lotLoss = 0;
         request.addedReserve = 0;
         request.wasCreditUnavailable = false;
+        request.isReserveEstimated = false;
         return request.isReplace
                 ? evaluateReplace(request, account, denial)
                 : evaluateNewOrder(request, account, denial);
@@ -245,21 +246,13 @@ final class Admission {
             long lossCents,
             Reason denial) {
         boolean isLong = !isBuy;
+        request.isReserveEstimated = false;
         long increase = 0;
-        boolean isEstimated = false;
         if (extraLots > 0 && !reserves.getExits().isExempt(account.member)) {
             if (hasFencedHedge(account)) {
                 return Reason.CREDIT_UNAVAILABLE;
             }
-            // An estimate takes only idle funds, so it refuses nothing and recalls no slice.
-            if (reserves.allowsEstimate(account)) {
-                increase = reserves.computeEstimatedIncrease(account, contract, extraLots);
-                isEstimated = denial == Reason.NONE
-                        && credit.hasIdleFunds(account, increase + CloseReserves.capCents(lossCents));
-            }
-            if (!isEstimated) {
-                increase = reserves.computeAddedReserve(account, contract, isLong, extraLots);
-            }
+            increase = computeAddedReserve(request, account, contract, isLong, extraLots, lossCents, denial);
         }
         long cents = CloseReserves.capCents(lossCents) + increase;
         if (cents > Money.MAX_CENTS) {
@@ -267,15 +260,67 @@ final class Admission {
         }
         Reason outcome = cents == 0 ? Reason.NONE : acquireCloseFunds(request, account, contract, cents, denial);
         if (outcome == Reason.NONE) {
-            request.addedReserve = increase;
-            if (isEstimated) {
-                reserves.addEstimatedClose(account, contract, extraLots);
-            }
+            recordReserve(request, account, contract, extraLots, increase);
         } else if (outcome != Request.PARKED && lossCents == 0) {
             credit.abandonClaim(request, account);
             Reason stepOutcome = reserves.judgeStep(request, account, contract, isLong, extraLots, increase, outcome);
             request.stepDenial = stepOutcome == Request.PARKED && !request.isOvertaking ? outcome : Reason.NONE;
             return stepOutcome;
+        }
+        return outcome;
+    }
+
+    /** An estimate takes only funds that are idle beyond {@code otherCents}, so it refuses nothing and recalls no slice. */
+    private long computeAddedReserve(
+            Request request,
+            AccountState account,
+            int contract,
+            boolean isLong,
+            int lots,
+            long otherCents,
+            Reason denial) {
+        if (denial == Reason.NONE && reserves.allowsEstimate(account)) {
+            long cents = reserves.computeEstimatedIncrease(account, contract, request.isOpening, lots);
+            request.isReserveEstimated = credit.hasIdleFunds(account, cents + CloseReserves.capCents(otherCents));
+            if (request.isReserveEstimated) {
+                return cents;
+            }
+        }
+        return reserves.computeAddedReserve(account, contract, isLong, request.isOpening, lots);
+    }
+
+    /** Follows the funding of {@link #computeAddedReserve}. */
+    private void recordReserve(Request request, AccountState account, int contract, int lots, long cents) {
+        request.addedReserve = cents;
+        if (request.isReserveEstimated) {
+            reserves.addEstimatedLots(account, contract, request.isOpening, lots);
+        }
+    }
+
+    /** Takes {@code cents}, and what {@code lots} add to the close reserve if they {@code canExceedMargin}. */
+    private Reason fundOpeningLots(
+            Request request,
+            AccountState account,
+            int contract,
+            boolean isBuy,
+            int lots,
+            long cents,
+            boolean canExceedMargin,
+            Reason denial) {
+        if (denial != Reason.NONE) {
+            return denial;
+        }
+        long increase = 0;
+        if (canExceedMargin && lots > 0) {
+            if (hasFencedHedge(account)) {
+                return Reason.CREDIT_UNAVAILABLE;
+            }
+            increase = computeAddedReserve(request, account, contract, /* isLong= */ isBuy, lots, cents, denial);
+        }
+        Reason outcome =
+                credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, lots, cents + increase);
+        if (outcome == Reason.NONE) {
+            recordReserve(request, account, contract, lots, increase);
         }
         return outcome;
     }
@@ -358,9 +403,15 @@ final class Admission {
         }
         Contract contract = contracts.getContract(request.contract);
         int lots = (int) request.quantity;
-        Reason outcome = denial != Reason.NONE
-                ? denial
-                : credit.acquireCredit(request, account, contract, request.isBuy, lots, cents);
+        Reason outcome = fundOpeningLots(
+                request,
+                account,
+                request.contract,
+                request.isBuy,
+                lots,
+                cents,
+                contracts.getCloseCalculator().canExceedLotMargin(request.contract),
+                denial);
         long price = request.price == Messages.NO_PRICE
                 ? contracts.computeProtectionPrice(request.contract, request.isBuy, request.price, lotMargin)
                 : request.price;
@@ -494,9 +545,8 @@ final class Admission {
             return Reason.ENGINE_UNAVAILABLE;
         }
         Contract contract = contracts.getContract(order.contract);
-        Reason outcome = denial != Reason.NONE
-                ? denial
-                : credit.acquireCredit(request, account, contract, order.isBuy, extraLots, extraCents);
+        Reason outcome = fundOpeningLots(
+                request, account, order.contract, order.isBuy, extraLots, extraCents, order.canExceedMargin, denial);
         if (outcome == Reason.NONE) {
             order.gatewayLots += request.hasLots ? extraLots : 0;
             lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);

@@ -13,7 +13,7 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cancels closes until an account's close reserve fits a cap. It visits them from the oldest, and keeps each that fits together with
+ * Cancels closes until an account's close reserve fits a cap. Opening orders that the reserve counts are closes here. It visits them from the oldest, and keeps each that fits together with
  * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several steps.
  */
 final class CloseCancels {
@@ -24,6 +24,7 @@ final class CloseCancels {
         final Queue<Long> keys = new ArrayDeque<>();
 
         PositionStore keptLots = new PositionStore();
+        PositionStore keptOpeningLots = new PositionStore();
         long maxCents;
         Reason reason = Reason.NONE;
 
@@ -106,6 +107,7 @@ final class CloseCancels {
             output.writeInt(review.account.index);
             Snapshots.writeEach(output, review.keys, output::writeLong);
             review.keptLots.writeTo(output);
+            review.keptOpeningLots.writeTo(output);
             output.writeLong(review.maxCents);
             output.writeShort(review.reason.value());
             output.writeBoolean(review.isRepeatDue);
@@ -118,6 +120,7 @@ final class CloseCancels {
                 var review = new Review(accounts.getAccount(input.readInt()));
                 Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
                 review.keptLots = PositionStore.readFrom(input);
+                review.keptOpeningLots = PositionStore.readFrom(input);
                 review.maxCents = input.readLong();
                 review.reason = Reason.get(input.readShort());
                 review.isRepeatDue = input.readBoolean();
@@ -129,8 +132,9 @@ final class CloseCancels {
     private void startReview(Review review) {
         review.isRepeatDue = false;
         review.keptLots = new PositionStore();
+        review.keptOpeningLots = new PositionStore();
         orders.streamOrders(review.account)
-                .filter(order -> !order.isOpening && order.epoch == holder.getEpoch())
+                .filter(order -> order.isCountedByReserve() && order.epoch == holder.getEpoch())
                 .mapToLong(order -> order.key)
                 .sorted()
                 .forEach(review.keys::add);
@@ -139,23 +143,24 @@ final class CloseCancels {
     /** Returns null if the close has ended, or is being cancelled. */
     private @Nullable Order visitClose(Review review, long key) {
         Order order = orders.getBySlot(OrderTable.toSlot(key));
-        if (order.key != key || order.isOpening || order.isBeingCancelled()) {
+        if (order.key != key || !order.isCountedByReserve() || order.isBeingCancelled()) {
             return null;
         }
+        addKeptLots(review, order, 1);
         long cents = contracts
                 .getCloseCalculator()
-                .computeIncreaseWith(
-                        positions.getHeldLots(),
-                        review.keptLots,
-                        order.account,
-                        order.contract,
-                        order.isLongSide(),
-                        order.heldLots);
+                .computeIncrease(positions.getHeldLots(), review.keptLots, review.keptOpeningLots, order.account);
         if (cents > review.maxCents) {
+            addKeptLots(review, order, -1);
             engines.requestRemoval(order, review.reason);
-        } else {
-            review.keptLots.addLots(order.account, order.contract, order.isLongSide(), order.heldLots);
         }
         return order;
+    }
+
+    private static void addKeptLots(Review review, Order order, long sign) {
+        long closingLots = order.isOpening ? 0 : order.heldLots;
+        review.keptLots.addLots(order.account, order.contract, /* longSide= */ !order.isBuy, sign * closingLots);
+        review.keptOpeningLots.addLots(
+                order.account, order.contract, /* longSide= */ order.isBuy, sign * order.reservedOpeningLots);
     }
 }

@@ -18,7 +18,8 @@ import java.util.List;
 
 /**
  * Keeps each account's <em>close reserve</em>: the funds for the largest increase of its requirement that its live closes can
- * cause. The reserve belongs to the account, because closes of opposite legs share it.
+ * cause. The reserve belongs to the account, because closes of opposite legs share it. An opening order can undo a hedge too, so the
+ * reserve also counts what its lots {@linkplain Order#canExceedMargin can add beyond their margin}.
  *
  * <p>A fill that lowers the requirement can raise the need by as much, as when it opens a hedge of a position that has a resting close.
  * The shard withholds that margin until it has the {@link FillAcks acknowledgement}, and then grants what the slice lacked. Any other
@@ -81,10 +82,10 @@ final class CloseReserves {
     }
 
     /**
-     * Returns what a further close of {@code lots} adds to the need of the reserve. A close that can raise the requirement also
+     * Returns what a further order of {@code lots} adds to the need of the reserve. One that can raise the requirement also
      * funds what the live closes lack, because it may fill in their place.
      */
-    long computeAddedReserve(AccountState account, int contract, boolean isLong, int lots) {
+    long computeAddedReserve(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
         CloseCalculator calculator = contracts.getCloseCalculator();
         PositionStore held = positions.getHeldLots();
         if (account.isReserveEstimated) {
@@ -94,16 +95,18 @@ final class CloseReserves {
             return 0;
         }
         searches.recordSearch(account);
-        if (!calculator.isHedged(held, account.index, contract)) {
+        if (!isOpening
+                && positions.getOpeningLots().getEntryCount(account.index) == 0
+                && !calculator.isHedged(held, account.index, contract)) {
             return 0;
         }
         PositionStore closing = positions.getClosingLots();
         long liveNeed = computeNeed(account);
-        long need = capCents(calculator.computeIncreaseWith(held, closing, account.index, contract, isLong, lots));
+        long need = computeNeedWith(account, contract, isLong, isOpening, lots);
         long fundedCents = account.closeReserve + account.requestedReserve - account.revokedReserve;
         boolean fundsDeficit = liveNeed > fundedCents
                 && !exits.tryKeepCloses(account, liveNeed - fundedCents)
-                && calculator.computeRelease(held, closing, account.index, contract, isLong, lots) < 0;
+                && (isOpening || calculator.computeRelease(held, closing, account.index, contract, isLong, lots) < 0);
         return Math.max(0, need - (fundsDeficit ? fundedCents : liveNeed));
     }
 
@@ -115,22 +118,22 @@ final class CloseReserves {
                 && account.revokedReserve == 0;
     }
 
-    /** Returns what an estimate must add for a further close of {@code lots}. */
-    long computeEstimatedIncrease(AccountState account, int contract, int lots) {
+    /** Returns what an estimate must add for a further order of {@code lots}. */
+    long computeEstimatedIncrease(AccountState account, int contract, boolean isOpening, int lots) {
         dropFencedReserve(account);
         long slack = account.isReserveEstimated ? account.unfundedSlack : computeUnfundedSlack(account);
         long maxReserve = account.isReserveEstimated ? account.maxReserve : computeMaxReserve(account);
         return Math.min(
-                capCents(contracts.getCloseCalculator().computeBound(contract, lots) + slack),
+                capCents(contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots) + slack),
                 Math.max(0, maxReserve - account.closeReserve));
     }
 
-    /** Follows the funding of {@link #computeEstimatedIncrease}, before the positions count the lots as closing. */
-    void addEstimatedClose(AccountState account, int contract, int lots) {
+    /** Follows the funding of {@link #computeEstimatedIncrease}, before the positions count the lots. */
+    void addEstimatedLots(AccountState account, int contract, boolean isOpening, int lots) {
         startEstimate(account);
         account.unfundedSlack = 0;
-        account.liveCloseBound =
-                capCents(account.liveCloseBound + contracts.getCloseCalculator().computeBound(contract, lots));
+        account.liveCloseBound = capCents(account.liveCloseBound
+                + contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots));
     }
 
     /** Releases what the estimates of a member that is short of funds hold in excess. */
@@ -218,15 +221,10 @@ final class CloseReserves {
         long deficit = Math.max(0, computeDeficit(account));
         long increase = deficit == 0
                 ? addedCents
-                : capCents(contracts
-                        .getCloseCalculator()
-                        .computeAddedIncrease(
-                                positions.getHeldLots(),
-                                positions.getClosingLots(),
-                                account.index,
-                                contract,
-                                isLong,
-                                lots));
+                : Math.max(
+                        0,
+                        computeNeedWith(account, contract, isLong, /* isOpening= */ false, lots)
+                                - computeNeed(account));
         return switch (exits.addStep(account, contract, isLong, lots, deficit, increase)) {
             case ADDED -> {
                 account.unfundedReserve = deficit + increase;
@@ -249,12 +247,12 @@ final class CloseReserves {
         }
     }
 
-    /** Follows the end of {@code lots} of a close without a fill, and returns the cents that this releases. */
-    long onCloseReduced(AccountState account, int contract, int lots) {
+    /** Follows the end of {@code lots} of an order without a fill, and returns the cents that this releases. */
+    long onLotsReleased(AccountState account, int contract, boolean isOpening, int lots) {
         if (!canEstimate(account) || account.member.getFundsSlice().getIdle() == 0) {
             return releaseExcess(account);
         }
-        removeBound(account, contracts.getCloseCalculator().computeBound(contract, lots));
+        removeBound(account, contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots));
         long excess = Math.max(0, account.closeReserve - account.liveCloseBound - account.filledCloseBound);
         changeReserve(account, -excess);
         holder.releaseCredit(account.member.getFundsSlice(), excess, holder.getEpoch());
@@ -414,7 +412,9 @@ final class CloseReserves {
             return false;
         }
         long bound = contracts.getCloseCalculator().computeBound(order.contract, lots);
-        long closedBound = order.isOpening ? 0 : bound;
+        long closedBound = order.isOpening && !order.canExceedMargin
+                ? 0
+                : contracts.getCloseCalculator().computeUnfrozenBound(order.contract, order.isOpening, lots);
         removeBound(account, closedBound);
         account.maxReserve = Long.MAX_VALUE;
         account.filledCloseBound = capCents(account.filledCloseBound + closedBound);
@@ -459,7 +459,7 @@ final class CloseReserves {
 
     private long computeMaxNeed(AccountState account) {
         CloseCalculator calculator = contracts.getCloseCalculator();
-        return capCents(calculator.sumBounds(positions.getClosingLots(), account.index)
+        return capCents(calculator.sumBounds(positions.getClosingLots(), positions.getOpeningLots(), account.index)
                 + calculator.computeSlack(positions.getHeldLots(), account.index));
     }
 
@@ -514,7 +514,25 @@ final class CloseReserves {
         searches.recordSearch(account);
         return capCents(contracts
                 .getCloseCalculator()
-                .computeIncrease(positions.getHeldLots(), positions.getClosingLots(), account.index));
+                .computeIncrease(
+                        positions.getHeldLots(),
+                        positions.getClosingLots(),
+                        positions.getOpeningLots(),
+                        account.index));
+    }
+
+    private long computeNeedWith(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
+        return capCents(contracts
+                .getCloseCalculator()
+                .computeIncreaseWith(
+                        positions.getHeldLots(),
+                        positions.getClosingLots(),
+                        positions.getOpeningLots(),
+                        account.index,
+                        contract,
+                        isLong,
+                        isOpening,
+                        lots));
     }
 
     /** The ledger reclaims the credit of a fenced epoch itself. */

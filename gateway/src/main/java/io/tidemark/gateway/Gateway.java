@@ -239,6 +239,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return reserves.sumReserves(member);
     }
 
+    /** Returns whether the close reserve of {@code account} counts an opening order. */
+    public boolean hasReservedOpeningLots(int account) {
+        return positions.getOpeningLots().getEntryCount(account) > 0;
+    }
+
     public boolean isExemptFromCloseFunding(int member) {
         GatewayMember state = accounts.findMember(member);
         return state != null && reserves.getExits().isExempt(state);

@@ -40,6 +40,12 @@ final class Order implements GatewayLookup.OrderState {
     /** The open lots of its largest version with the confirmed effect. A close holds them of the position. */
     int heldLots;
 
+    /** Whether its opening lots can raise the requirement by more than their margin, as of its entry. */
+    boolean canExceedMargin;
+
+    /** If so, the open lots of its largest opening version, which the account's close reserve counts. */
+    int reservedOpeningLots;
+
     /** The first lots of the confirmed version, which the gateway's slices of the limits cover. The engine's cover the rest. */
     int gatewayQuantity;
 
@@ -160,6 +166,10 @@ final class Order implements GatewayLookup.OrderState {
         return isBuy == isOpening;
     }
 
+    boolean isCountedByReserve() {
+        return !isOpening || reservedOpeningLots > 0;
+    }
+
     boolean canRest() {
         return !isImmediateOrCancel && !isProtected;
     }
@@ -225,6 +235,10 @@ final class Order implements GatewayLookup.OrderState {
         }
         output.writeBoolean(securesLoss);
         output.writeBoolean(wasCreditUnavailable);
+        output.writeBoolean(canExceedMargin);
+        if (canExceedMargin) {
+            output.writeInt(reservedOpeningLots);
+        }
         if (filledQuantity > 0) {
             output.writeLong(averagePriceFloor);
             output.writeInt(averagePriceRemainder);
@@ -258,6 +272,8 @@ final class Order implements GatewayLookup.OrderState {
         requestId = isUndecided ? input.readLong() : 0;
         securesLoss = input.readBoolean();
         wasCreditUnavailable = Snapshots.getVersion(input) >= 4 && input.readBoolean();
+        canExceedMargin = Snapshots.getVersion(input) >= 4 && input.readBoolean();
+        reservedOpeningLots = canExceedMargin ? input.readInt() : 0;
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

@@ -88,10 +88,17 @@ final class OrderLifecycle {
         order.gatewayQuantity = gatewayQuantity;
         order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
         holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
+        order.canExceedMargin = refusal == Reason.NONE
+                && (order.isOpening || order.isAutomaticEffect)
+                && contracts.getCloseCalculator().canExceedLotMargin(order.contract);
+        order.reservedOpeningLots = 0;
+        if (order.canExceedMargin && order.isOpening) {
+            positions.addOpeningLots(order, order.quantity);
+        }
         reserves.addReserve(account, request.addedReserve);
         if (gatewayQuantity == order.quantity) {
             engines.sendPlace(order, protectionPrice, refusal);
-            acceptOrder(order, account, request.requestId, order.frozen + request.addedReserve);
+            acceptOrder(order, account, request.requestId, order.frozen + (order.isOpening ? 0 : request.addedReserve));
         } else {
             order.isUndecided = true;
             order.requestId = request.requestId;
@@ -111,6 +118,9 @@ final class OrderLifecycle {
         version.isOpening = request.isOpening;
         order.securesLoss |= request.lotLoss > 0;
         holdExposure(order, account, version.isOpening == order.isOpening ? extraLots : 0, extraCents);
+        if (order.canExceedMargin && version.isOpening) {
+            positions.addOpeningLots(order, extraLots);
+        }
         reserves.addReserve(account, request.addedReserve);
         if (version.isOpening) {
             version.gatewayQuantity = Math.min(version.quantity, order.filledQuantity + order.gatewayLots);
@@ -204,6 +214,9 @@ final class OrderLifecycle {
         boolean heldBothSides = account.holdsBothSides();
         positions.applyFill(order, lots);
         account.member.lastTradeIds[contracts.getContract(order.contract).engine()] = fill.tradeId();
+        if (order.canExceedMargin) {
+            positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
+        }
         if (order.securesLoss) {
             returnSecuredLoss(order, account, fill);
         }
@@ -277,6 +290,7 @@ final class OrderLifecycle {
     /** Returns the released cents, with those of the account's close reserve. */
     private long releaseAll(Order order, AccountState account) {
         releaseGatewayLots(order, account, order.gatewayLots);
+        releaseOpeningLots(order, account, /* keptLots= */ 0);
         return releaseExposure(order, account, order.heldLots, order.frozen);
     }
 
@@ -314,6 +328,7 @@ final class OrderLifecycle {
     private void releaseExcess(Order order, AccountState account) {
         exposure.computeFigures(order);
         releaseGatewayLots(order, account, order.gatewayLots - exposure.getGatewayLots());
+        releaseOpeningLots(order, account, exposure.getLots(/* isOpening= */ true));
         releaseExposure(
                 order, account, order.heldLots - exposure.getLots(order.isOpening), order.frozen - exposure.getCents());
     }
@@ -329,7 +344,17 @@ final class OrderLifecycle {
             return cents;
         }
         positions.releaseLots(order, lots);
-        return lots == 0 ? cents : cents + reserves.onCloseReduced(account, order.contract, lots);
+        return lots == 0
+                ? cents
+                : cents + reserves.onLotsReleased(account, order.contract, /* isOpening= */ false, lots);
+    }
+
+    private void releaseOpeningLots(Order order, AccountState account, int keptLots) {
+        int lots = order.reservedOpeningLots - keptLots;
+        if (lots > 0) {
+            positions.addOpeningLots(order, -lots);
+            reserves.onLotsReleased(account, order.contract, /* isOpening= */ true, lots);
+        }
     }
 
     private void releaseGatewayLots(Order order, AccountState account, int lots) {

@@ -13,6 +13,7 @@ final class Positions {
 
     private final AccountStates accounts;
     private final PositionStore closingLots = new PositionStore();
+    private final PositionStore openingLots = new PositionStore();
     private PositionTable table;
 
     /** The held lots again, with each account's in one array: {@link CloseReserves} reads all of them for a search. */
@@ -42,6 +43,17 @@ final class Positions {
     /** Returns the lots that live closes have reserved. */
     PositionStore getClosingLots() {
         return closingLots;
+    }
+
+    /** Returns the {@link Order#reservedOpeningLots} of the live orders. */
+    PositionStore getOpeningLots() {
+        return openingLots;
+    }
+
+    /** Changes {@link Order#reservedOpeningLots}. */
+    void addOpeningLots(Order order, int lots) {
+        order.reservedOpeningLots += lots;
+        countOpeningLots(order, lots);
     }
 
     long getUnreservedLots(int account, int contract, boolean isLong) {
@@ -103,7 +115,13 @@ final class Positions {
             if (!order.isOpening) {
                 reserveLots(order, order.heldLots);
             }
+            countOpeningLots(order, order.reservedOpeningLots);
         }
+    }
+
+    private void countOpeningLots(Order order, int lots) {
+        openingLots.addLots(order.account, order.contract, /* longSide= */ order.isBuy, lots);
+        accounts.getAccount(order.account).closingLots += lots;
     }
 
     private void addClosingLots(Order closingOrder, int lots) {

@@ -45,6 +45,7 @@ final class Request {
     long lotLoss;
 
     long addedReserve;
+    boolean isReserveEstimated;
 
     /** Of the latest evaluation: whether a close secures no loss because the funds for it did not arrive. */
     boolean wasCreditUnavailable;

@@ -57,7 +57,7 @@ final class ShortfallCancels {
         if (order.isBeingCancelled() || order.epoch != epoch || order.getNumber() >= numberBound) {
             return false;
         }
-        if (!order.isOpening) {
+        if (order.isCountedByReserve()) {
             closingAccounts.add(order.account);
         }
         long rank = toRank(order);

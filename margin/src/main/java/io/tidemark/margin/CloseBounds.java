@@ -27,13 +27,18 @@ final class CloseBounds {
     // By product, in cents for each unit of delta.
     private final double[] unitMargins;
     private final double[] maxUnitMargins;
-    private final double[] enlargementLosses;
-    private final double[] reductionLosses;
+
+    /** The unit margins, or 0 for all. */
+    private final double[] uniformMargins;
 
     /** By product, within {@link #computeSlack}. */
     private final double[] skews;
 
-    private double roundingSlack;
+    // Of all spreads at the unit margins and at the uniform ones, and of one hedge's spreads.
+    private final SpreadLosses exchangeLosses;
+    private final SpreadLosses uniformLosses;
+    private final SpreadLosses groupLosses;
+
     private int skewFactor;
     private long marginVersion = -1;
 
@@ -43,9 +48,11 @@ final class CloseBounds {
         int productCount = terms.calendarCharges.length;
         unitMargins = new double[productCount];
         maxUnitMargins = new double[productCount];
-        enlargementLosses = new double[productCount];
-        reductionLosses = new double[productCount];
+        uniformMargins = new double[productCount];
         skews = new double[productCount];
+        exchangeLosses = new SpreadLosses(terms.calendarCharges, unitMargins);
+        uniformLosses = new SpreadLosses(terms.calendarCharges, uniformMargins);
+        groupLosses = new SpreadLosses(terms.calendarCharges, unitMargins);
     }
 
     long computeLotBound(int contract) {
@@ -54,9 +61,28 @@ final class CloseBounds {
         double weight = terms.weights[contract];
         double skew = computeSkew(contract);
         double margin = portfolio.getLotMargin(contract) - skew;
-        double change =
-                Math.max(weight * enlargementLosses[product] + margin, weight * reductionLosses[product] - margin);
+        double change = Math.max(
+                weight * uniformLosses.getEnlargementLoss(product) + margin,
+                weight * uniformLosses.getReductionLoss(product) - margin);
         return roundUpToCents(change + weight * terms.calendarCharges[product] + skewFactor * Math.abs(skew));
+    }
+
+    /** Returns whether an opening lot of {@code contract} can raise a smooth requirement by more than its margin. */
+    boolean canExceedLotMargin(int contract) {
+        updateLosses();
+        return exchangeLosses.canExceedLotMargin(terms.products[contract]);
+    }
+
+    /** Returns the losses of the selected {@code group}, whose spreads {@code totals} has found. They last until the next call. */
+    SpreadLosses computeGroupLosses(HedgeGroup group, ProductTotals totals) {
+        updateLosses();
+        for (int index = 0; index < group.getProductCount(); index++) {
+            groupLosses.clearProduct(group.getProduct(index));
+        }
+        for (int position = totals.getSpreadCount() - 1; position >= 0; position--) {
+            groupLosses.prependSpread(totals.getSpread(position));
+        }
+        return groupLosses;
     }
 
     /** Returns the most that one lot adds to {@link #computeSlack}. {@link #computeLotBound} includes it. */
@@ -73,7 +99,7 @@ final class CloseBounds {
             long netLots = held.getEntryLongLots(account, entry) - held.getEntryShortLots(account, entry);
             skews[terms.products[contract]] += netLots * computeSkew(contract);
         }
-        double slack = roundingSlack;
+        double slack = uniformLosses.getRoundingSlack();
         for (int entry = 0; entry < entryCount; entry++) {
             int product = terms.products[held.getEntryContract(account, entry)];
             slack += skewFactor * Math.abs(skews[product]);
@@ -87,7 +113,7 @@ final class CloseBounds {
         int product = terms.products[contract];
         return terms.linkedProducts[product].length == 0
                 ? 0
-                : portfolio.getLotMargin(contract) - terms.weights[contract] * unitMargins[product];
+                : portfolio.getLotMargin(contract) - terms.weights[contract] * uniformMargins[product];
     }
 
     private void updateLosses() {
@@ -96,29 +122,28 @@ final class CloseBounds {
         }
         marginVersion = portfolio.getMarginVersion();
         updateUnitMargins();
-        skewFactor = 2;
-        if (!tryComputeLosses()) {
-            Arrays.fill(unitMargins, 0);
-            skewFactor = 1;
-            tryComputeLosses();
-        }
-    }
-
-    /** Returns false if a loss exceeds {@link #MAX_LOSS_FACTOR}. */
-    private boolean tryComputeLosses() {
-        Arrays.fill(enlargementLosses, 0);
-        Arrays.fill(reductionLosses, 0);
-        roundingSlack = 0;
         double maxMargin = 0;
         for (Spread spread : terms.spreads) {
-            maxMargin = Math.max(maxMargin, computeMargin(spread));
+            maxMargin = Math.max(maxMargin, exchangeLosses.computeMargin(spread));
         }
+        boolean areLossesUsable = computeLosses(exchangeLosses) <= MAX_LOSS_FACTOR * maxMargin;
+        skewFactor = areLossesUsable ? 2 : 1;
+        for (int product = 0; product < unitMargins.length; product++) {
+            uniformMargins[product] = areLossesUsable ? unitMargins[product] : 0;
+        }
+        computeLosses(uniformLosses);
+    }
+
+    /** Applies all spreads, and returns the largest result of {@link SpreadLosses#prependSpread}. */
+    private double computeLosses(SpreadLosses losses) {
+        for (int product = 0; product < unitMargins.length; product++) {
+            losses.clearProduct(product);
+        }
+        double maxLoss = 0;
         for (int index = terms.spreads.length - 1; index >= 0; index--) {
-            if (prependSpread(terms.spreads[index]) > MAX_LOSS_FACTOR * maxMargin) {
-                return false;
-            }
+            maxLoss = Math.max(maxLoss, losses.prependSpread(terms.spreads[index]));
         }
-        return true;
+        return maxLoss;
     }
 
     /** Takes the middle of each product's range. */
@@ -135,32 +160,6 @@ final class CloseBounds {
             double max = maxUnitMargins[product];
             unitMargins[product] = (Math.min(unitMargins[product], max) + max) / 2;
         }
-    }
-
-    private double computeMargin(Spread spread) {
-        return spread.ratioA() * unitMargins[spread.productA()] + spread.ratioB() * unitMargins[spread.productB()];
-    }
-
-    /** Returns the most that later spreads can lose through one leg of one count of {@code spread}. */
-    private double prependSpread(Spread spread) {
-        int productA = spread.productA();
-        int productB = spread.productB();
-        double ratioA = spread.ratioA();
-        double ratioB = spread.ratioB();
-        double credit = computeMargin(spread) * spread.creditRate() / Bounds.RATE_ONE;
-        // What the later spreads can lose if one count of this spread frees or uses a leg.
-        double freedLossA = ratioA * enlargementLosses[productA];
-        double freedLossB = ratioB * enlargementLosses[productB];
-        double usedLossA = ratioA * reductionLosses[productA];
-        double usedLossB = ratioB * reductionLosses[productB];
-        double maxFraction = 1 - 1 / Math.max(ratioA, ratioB);
-        // Each leg's credit is also rounded down to a cent.
-        roundingSlack += maxFraction * (freedLossA + freedLossB + Math.max(credit, usedLossA + usedLossB)) + 2;
-        reductionLosses[productA] = Math.max(reductionLosses[productA], (freedLossB + credit) / ratioA);
-        reductionLosses[productB] = Math.max(reductionLosses[productB], (freedLossA + credit) / ratioB);
-        enlargementLosses[productA] = Math.max(enlargementLosses[productA], (usedLossB - credit) / ratioA);
-        enlargementLosses[productB] = Math.max(enlargementLosses[productB], (usedLossA - credit) / ratioB);
-        return Math.max(Math.max(freedLossA, freedLossB), Math.max(usedLossA, usedLossB));
     }
 
     private static long roundUpToCents(double cents) {

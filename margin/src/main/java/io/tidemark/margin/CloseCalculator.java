@@ -8,7 +8,8 @@ import io.tidemark.protocol.Money;
  * Computes how far an account's live closes can raise its requirement, given that any of them may fill without the others, also in part.
  * The rules are in docs/formats.md, and the alternatives in journal/funded-closes.md. It allocates nothing. Not thread-safe.
  *
- * <p>In every method, {@code held} has the account's positions and {@code closing} the open lots of its live closes.
+ * <p>In every method, {@code held} has the account's positions and {@code closing} the open lots of its live closes. {@code opening}
+ * has those of its live opening orders that {@link #canExceedLotMargin}.
  */
 public final class CloseCalculator {
     private static final int MAX_SMALL_PORTFOLIO_CONTRACT_COUNT = 16;
@@ -20,6 +21,7 @@ public final class CloseCalculator {
     private static final int ALL_CLOSES = LONG_CLOSES | SHORT_CLOSES;
 
     private static final int NO_CONTRACT = -1;
+    private static final int SCRATCH_ACCOUNT = 0;
 
     private final PortfolioCalculator portfolio;
     private final ReferenceData referenceData;
@@ -30,10 +32,18 @@ public final class CloseCalculator {
     /** The totals of the selected group, with one variant for each outcome. */
     private final ProductTotals scenario;
 
+    private final PositionStore noLots = new PositionStore();
+    private final PositionStore scratchPositions = new PositionStore();
+    private final PositionStore scratchCloses = new PositionStore();
+    private final PositionStore scratchOpenings = new PositionStore();
+
     // The arguments of the current computation.
     private PositionStore held = new PositionStore();
     private PositionStore closing = held;
     private int account;
+
+    /** Of the latest {@link #searchGroups}. */
+    private boolean isExact;
 
     /** Uses the current marks of {@code portfolio}, which must be of {@code referenceData}. */
     public CloseCalculator(ReferenceData referenceData, PortfolioCalculator portfolio) {
@@ -42,7 +52,7 @@ public final class CloseCalculator {
         group = new HedgeGroup(referenceData.portfolioTerms);
         bounds = new CloseBounds(referenceData.portfolioTerms, portfolio);
         scenario = new ProductTotals(referenceData.portfolioTerms, ALL_CLOSES + 1);
-        search = new WorstCaseSearch(referenceData.portfolioTerms, portfolio);
+        search = new WorstCaseSearch(referenceData.portfolioTerms, portfolio, bounds);
     }
 
     /** Returns whether a gateway may use {@link #computeBound} for {@code account} between two searches. */
@@ -68,6 +78,31 @@ public final class CloseCalculator {
         return Math.min(MarginMath.multiplySaturated(lots, bounds.computeLotSlack(contract)), Money.MAX_CENTS + 1);
     }
 
+    /**
+     * Returns whether an opening order in {@code contract} can raise a requirement by more than its margin, as by breaking a spread
+     * with a dearer leg. It disregards the {@link #computeSlack}, and takes constant time unless a mark has changed.
+     */
+    public boolean canExceedLotMargin(int contract) {
+        return bounds.canExceedLotMargin(contract);
+    }
+
+    /** Returns {@link #computeBound}, less the margin that {@code lots} have frozen if they open. */
+    public long computeUnfrozenBound(int contract, boolean isOpening, long lots) {
+        long lotBound = bounds.computeLotBound(contract) - (isOpening ? portfolio.getLotMargin(contract) : 0);
+        return Math.min(MarginMath.multiplySaturated(lots, Math.max(0, lotBound)), Money.MAX_CENTS + 1);
+    }
+
+    /** Returns the sum of {@link #computeUnfrozenBound} over the live orders. */
+    public long sumBounds(PositionStore closing, PositionStore opening, int account) {
+        long sum = sumBounds(closing, account);
+        for (int entry = 0; entry < opening.getEntryCount(account); entry++) {
+            long lots = opening.getEntryLongLots(account, entry) + opening.getEntryShortLots(account, entry);
+            long bound = computeUnfrozenBound(opening.getEntryContract(account, entry), /* isOpening= */ true, lots);
+            sum = Math.min(sum + bound, Money.MAX_CENTS + 1);
+        }
+        return sum;
+    }
+
     /** Returns the sum of {@link #computeBound} over the live closes. */
     public long sumBounds(PositionStore closing, int account) {
         long sum = 0;
@@ -83,30 +118,46 @@ public final class CloseCalculator {
      * a hedge reaches its limit, or if the gross margin would cap the requirement after the fills.
      */
     public long computeIncrease(PositionStore held, PositionStore closing, int account) {
-        if (closing.getEntryCount(account) == 0) {
-            return 0;
-        }
-        startAccount(held, closing, account);
-        long increase = 0;
-        boolean isExact = true;
-        for (int entry = 0; entry < closing.getEntryCount(account); entry++) {
-            if (group.selectGroup(closing.getEntryContract(account, entry))) {
-                increase += Math.min(search.computeIncrease(group, held, closing, account), Long.MAX_VALUE - increase);
-                isExact &= search.isExact();
-            }
-        }
-        if (!isExact) {
-            increase = Math.min(increase, sumBounds(closing, account) + computeSlack(held, account));
-        }
-        return increase == 0 ? 0 : Math.min(increase, portfolio.computeOffsetMargin(held, account));
+        return computeIncrease(held, closing, noLots, account);
     }
 
-    /** Returns {@link #computeIncrease} with a further close of {@code lots}. */
+    /** Also counts what the fills of {@code opening} can add beyond their margin. */
+    public long computeIncrease(PositionStore held, PositionStore closing, PositionStore opening, int account) {
+        if (opening.getEntryCount(account) == 0) {
+            return closing.getEntryCount(account) == 0
+                    ? 0
+                    : limitIncrease(searchGroups(held, closing, opening, account), held, closing, opening, account);
+        }
+        // A pair of offsetting lots puts a contract into the hedges that its opening orders can form, and changes no
+        // net lots.
+        scratchPositions.copyAccount(held, account, SCRATCH_ACCOUNT);
+        for (int entry = 0; entry < opening.getEntryCount(account); entry++) {
+            scratchPositions.addLots(SCRATCH_ACCOUNT, opening.getEntryContract(account, entry), true, 1);
+            scratchPositions.addLots(SCRATCH_ACCOUNT, opening.getEntryContract(account, entry), false, 1);
+        }
+        scratchCloses.copyAccount(closing, account, SCRATCH_ACCOUNT);
+        scratchOpenings.copyAccount(opening, account, SCRATCH_ACCOUNT);
+        return limitIncrease(
+                searchGroups(scratchPositions, scratchCloses, scratchOpenings, SCRATCH_ACCOUNT),
+                held,
+                closing,
+                opening,
+                account);
+    }
+
+    /** Returns {@link #computeIncrease} with a further order of {@code lots}, which opens or closes the side {@code isLong}. */
     public long computeIncreaseWith(
-            PositionStore held, PositionStore closing, int account, int contract, boolean isLong, long lots) {
-        closing.addLots(account, contract, isLong, lots);
-        long increase = computeIncrease(held, closing, account);
-        closing.addLots(account, contract, isLong, -lots);
+            PositionStore held,
+            PositionStore closing,
+            PositionStore opening,
+            int account,
+            int contract,
+            boolean isLong,
+            boolean isOpening,
+            long lots) {
+        (isOpening ? opening : closing).addLots(account, contract, isLong, lots);
+        long increase = computeIncrease(held, closing, opening, account);
+        (isOpening ? opening : closing).addLots(account, contract, isLong, -lots);
         return increase;
     }
 
@@ -117,7 +168,10 @@ public final class CloseCalculator {
             return 0;
         }
         long liveIncrease = computeIncrease(held, closing, account);
-        return Math.max(0, computeIncreaseWith(held, closing, account, contract, isLong, lots) - liveIncrease);
+        return Math.max(
+                0,
+                computeIncreaseWith(held, closing, noLots, account, contract, isLong, /* isOpening= */ false, lots)
+                        - liveIncrease);
     }
 
     /** Returns false if closes of {@code contract} have no effect on {@link #computeIncrease}. */
@@ -165,6 +219,32 @@ public final class CloseCalculator {
             release = Math.min(release, before - computeRequirementWithout(contract, isLong, lots, outcome));
         }
         return release;
+    }
+
+    private long searchGroups(PositionStore held, PositionStore closing, PositionStore opening, int account) {
+        group.indexPositions(held, account);
+        long increase = 0;
+        isExact = true;
+        int closingCount = closing.getEntryCount(account);
+        for (int entry = 0; entry < closingCount + opening.getEntryCount(account); entry++) {
+            int contract = entry < closingCount
+                    ? closing.getEntryContract(account, entry)
+                    : opening.getEntryContract(account, entry - closingCount);
+            if (group.selectGroup(contract)) {
+                long groupIncrease = search.computeIncrease(group, held, closing, opening, account);
+                increase += Math.min(groupIncrease, Long.MAX_VALUE - increase);
+                isExact &= search.isExact();
+            }
+        }
+        return increase;
+    }
+
+    private long limitIncrease(
+            long increase, PositionStore held, PositionStore closing, PositionStore opening, int account) {
+        long bound = isExact
+                ? increase
+                : Math.min(increase, sumBounds(closing, opening, account) + computeSlack(held, account));
+        return bound == 0 ? 0 : Math.min(bound, portfolio.computeOffsetMargin(held, account));
     }
 
     private long computeRequirementWithout(int contract, boolean isLong, long lots, int outcome) {

@@ -5,8 +5,9 @@ import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 import java.util.Arrays;
 
 /**
- * Bounds how far any full or partial fills of its closes can raise the net requirement of one {@link HedgeGroup}, by a best-first
- * branch and bound. A <em>node</em> has an interval of net lots for each <em>leg</em>, which is a contract with a live close. The
+ * Bounds how far any full or partial fills of its live orders can raise the net requirement of one {@link HedgeGroup}, by a best-first
+ * branch and bound. A <em>node</em> has an interval of net lots for each <em>leg</em>, which is a contract with a live order. A lot
+ * that an opening order fills counts less its margin, which that order has frozen. The
  * result is never too low, and it is exact if the search ends within its limit of splits. It allocates nothing. Not thread-safe.
  */
 final class WorstCaseSearch {
@@ -23,10 +24,11 @@ final class WorstCaseSearch {
 
     private final PortfolioTerms terms;
     private final PortfolioCalculator portfolio;
+    private final CloseBounds bounds;
     private final ProductTotals totals;
     private final CreditFractions creditFractions;
 
-    // By product of the group. The totals are of the contracts without a close.
+    // By product of the group. The totals are of the contracts without a live order.
     private final int[] firstLegs;
     private final long[] calendarCharges;
     private final long[] fixedScans;
@@ -38,6 +40,11 @@ final class WorstCaseSearch {
     private final long[] lotMargins;
     private final int[] weights;
     private final long[] netLots;
+
+    // By leg, the interval that the closes reach alone.
+    private final long[] minClosedLots;
+    private final long[] maxClosedLots;
+
     private int legCount;
 
     // The intervals of a node start at node * legCount.
@@ -48,7 +55,8 @@ final class WorstCaseSearch {
     private long grossCents;
     private boolean isExact;
 
-    WorstCaseSearch(PortfolioTerms terms, PortfolioCalculator portfolio) {
+    WorstCaseSearch(PortfolioTerms terms, PortfolioCalculator portfolio, CloseBounds bounds) {
+        this.bounds = bounds;
         this.terms = terms;
         this.portfolio = portfolio;
         int maxProductCount = terms.calendarCharges.length;
@@ -63,16 +71,19 @@ final class WorstCaseSearch {
         lotMargins = new long[maxLegCount];
         weights = new int[maxLegCount];
         netLots = new long[maxLegCount];
+        minClosedLots = new long[maxLegCount];
+        maxClosedLots = new long[maxLegCount];
         minLots = new long[maxLegCount + MAX_WORK];
         maxLots = new long[maxLegCount + MAX_WORK];
     }
 
     /** Returns the bound in cents for the selected {@code group} of {@code account}. */
-    long computeIncrease(HedgeGroup group, PositionStore held, PositionStore closing, int account) {
-        loadGroup(group, held, closing, account);
+    long computeIncrease(
+            HedgeGroup group, PositionStore held, PositionStore closing, PositionStore opening, int account) {
+        loadGroup(group, held, closing, opening, account);
         isExact = true;
         // A gross margin that overflows makes the requirement the largest long, which no close raises.
-        if (legCount == 0 || grossCents == Long.MAX_VALUE) {
+        if (Arrays.equals(minLots, 0, legCount, maxLots, 0, legCount) || grossCents == Long.MAX_VALUE) {
             return 0;
         }
         long current = computeRequirement(netLots, /* node= */ 0);
@@ -137,13 +148,7 @@ final class WorstCaseSearch {
             return computeRequirement(minLots, node);
         }
         for (int index = 0; index < productCount; index++) {
-            long minDelta = fixedLongDeltas[index] - fixedShortDeltas[index];
-            long maxDelta = minDelta;
-            for (int leg = firstLegs[index]; leg < firstLegs[index + 1]; leg++) {
-                minDelta += minLots[start + leg] * weights[leg];
-                maxDelta += maxLots[start + leg] * weights[leg];
-            }
-            creditFractions.setDeltas(index, minDelta, maxDelta);
+            creditFractions.setDeltas(index, sumDelta(index, minLots, start), sumDelta(index, maxLots, start));
         }
         // Each credit is rounded down to a cent.
         double bound = creditFractions.consumeSpreads(totals);
@@ -152,44 +157,65 @@ final class WorstCaseSearch {
             bound += Math.max(
                     computeProductBound(index, start, scanFactor), computeProductBound(index, start, -scanFactor));
         }
-        return (long) (Math.ceil(bound) + Math.floor((grossCents + bound) * RELATIVE_ERROR));
+        return (long) (Math.ceil(bound) + Math.floor((grossCents + Math.abs(bound)) * RELATIVE_ERROR));
     }
 
     /**
      * Bounds the signed scan times {@code scanFactor}, plus the calendar charge. That charge is at most the charge of either side's
-     * delta. Each of those two sums has one convex term for each leg, so its maximum is at the ends of the intervals.
+     * delta. Each of those two sums has one term for each leg, which is convex between the ends of the closes' interval.
      */
     private double computeProductBound(int index, int start, double scanFactor) {
         double charge = calendarCharges[index];
         double withLongCharge = scanFactor * fixedScans[index] + charge * fixedLongDeltas[index];
         double withShortCharge = scanFactor * fixedScans[index] + charge * fixedShortDeltas[index];
         for (int leg = firstLegs[index]; leg < firstLegs[index + 1]; leg++) {
-            double lotScan = scanFactor * lotMargins[leg];
-            double lotCharge = charge * weights[leg];
-            long min = minLots[start + leg];
-            long max = maxLots[start + leg];
-            withLongCharge += Math.max(
-                    lotScan * min + lotCharge * Math.max(0, min), lotScan * max + lotCharge * Math.max(0, max));
-            withShortCharge += Math.max(
-                    lotScan * min + lotCharge * Math.max(0, -min), lotScan * max + lotCharge * Math.max(0, -max));
+            withLongCharge += computeLegBound(leg, start, scanFactor, charge, /* chargedSign= */ 1);
+            withShortCharge += computeLegBound(leg, start, scanFactor, charge, /* chargedSign= */ -1);
         }
         return Math.min(withLongCharge, withShortCharge);
     }
 
-    /** Returns the net requirement if the legs have the lots of {@code node} in {@code lots}. */
+    private double computeLegBound(int leg, int start, double scanFactor, double charge, int chargedSign) {
+        long min = minLots[start + leg];
+        long max = maxLots[start + leg];
+        double bound = Math.max(
+                computeLegTerm(leg, min, scanFactor, charge, chargedSign),
+                computeLegTerm(leg, max, scanFactor, charge, chargedSign));
+        if (min < minClosedLots[leg] && minClosedLots[leg] < max) {
+            bound = Math.max(bound, computeLegTerm(leg, minClosedLots[leg], scanFactor, charge, chargedSign));
+        }
+        if (min < maxClosedLots[leg] && maxClosedLots[leg] < max) {
+            bound = Math.max(bound, computeLegTerm(leg, maxClosedLots[leg], scanFactor, charge, chargedSign));
+        }
+        return bound;
+    }
+
+    private double computeLegTerm(int leg, long net, double scanFactor, double charge, int chargedSign) {
+        return (scanFactor * net - countOpenedLots(leg, net)) * lotMargins[leg]
+                + charge * weights[leg] * Math.max(0, chargedSign * net);
+    }
+
+    /** Returns the net requirement less the margin of the opened lots, if the legs have the lots of {@code node} in {@code lots}. */
     private long computeRequirement(long[] lots, int node) {
+        long frozenCents = 0;
         for (int index = 0; index < productCount; index++) {
             totals.setNetTotals(index, fixedScans[index], fixedLongDeltas[index], fixedShortDeltas[index]);
             for (int leg = firstLegs[index]; leg < firstLegs[index + 1]; leg++) {
                 long net = lots[node * legCount + leg];
+                frozenCents += countOpenedLots(leg, net) * lotMargins[leg];
                 totals.addPosition(
                         index, /* variant= */ 0, Math.max(0, net), Math.max(0, -net), lotMargins[leg], weights[leg]);
             }
         }
-        return totals.computeNetRequirement();
+        return totals.computeNetRequirement() - frozenCents;
     }
 
-    private void loadGroup(HedgeGroup group, PositionStore held, PositionStore closing, int account) {
+    private long countOpenedLots(int leg, long net) {
+        return Math.max(0, Math.max(minClosedLots[leg] - net, net - maxClosedLots[leg]));
+    }
+
+    private void loadGroup(
+            HedgeGroup group, PositionStore held, PositionStore closing, PositionStore opening, int account) {
         totals.clearProducts();
         productCount = group.getProductCount();
         legCount = 0;
@@ -201,24 +227,56 @@ final class WorstCaseSearch {
             fixedLongDeltas[index] = 0;
             fixedShortDeltas[index] = 0;
             for (int entry = group.getFirstEntry(index); entry != NO_ENTRY; entry = group.getNextEntry(entry)) {
-                loadPosition(index, held, closing, account, entry);
+                loadPosition(index, held, closing, opening, account, entry);
             }
             firstLegs[index + 1] = legCount;
         }
         totals.findSpreads();
+        if (opening.getEntryCount(account) > 0) {
+            SpreadLosses losses = bounds.computeGroupLosses(group, totals);
+            for (int index = 0; index < productCount; index++) {
+                if (!losses.isEnlargementCostly(group.getProduct(index))) {
+                    excludeCoveredLots(index, losses.canExceedLotMargin(group.getProduct(index)));
+                }
+            }
+        }
     }
 
-    private void loadPosition(int index, PositionStore held, PositionStore closing, int account, int entry) {
+    /**
+     * Leaves out the opening lots that their margin covers: those that move the product's delta away from 0 after any other fills,
+     * and all unless {@code isReductionCostly}.
+     */
+    private void excludeCoveredLots(int index, boolean isReductionCostly) {
+        long shortDelta = isReductionCostly ? Math.max(0, -sumDelta(index, minLots, /* start= */ 0)) : 0;
+        long longDelta = isReductionCostly ? Math.max(0, sumDelta(index, maxLots, /* start= */ 0)) : 0;
+        for (int leg = firstLegs[index]; leg < firstLegs[index + 1]; leg++) {
+            maxLots[leg] = Math.min(maxLots[leg], maxClosedLots[leg] - Math.floorDiv(-shortDelta, weights[leg]));
+            minLots[leg] = Math.max(minLots[leg], minClosedLots[leg] + Math.floorDiv(-longDelta, weights[leg]));
+        }
+    }
+
+    private long sumDelta(int index, long[] lots, int start) {
+        long delta = fixedLongDeltas[index] - fixedShortDeltas[index];
+        for (int leg = firstLegs[index]; leg < firstLegs[index + 1]; leg++) {
+            delta += lots[start + leg] * weights[leg];
+        }
+        return delta;
+    }
+
+    private void loadPosition(
+            int index, PositionStore held, PositionStore closing, PositionStore opening, int account, int entry) {
         int contract = held.getEntryContract(account, entry);
         long longLots = held.getEntryLongLots(account, entry);
         long shortLots = held.getEntryShortLots(account, entry);
         long net = longLots - shortLots;
         long lotMargin = portfolio.getLotMargin(contract);
         int weight = terms.weights[contract];
-        grossCents +=
-                Math.min(MarginMath.multiplySaturated(longLots + shortLots, lotMargin), Long.MAX_VALUE - grossCents);
-        int closingEntry = closing.findEntry(account, contract);
-        if (closingEntry < 0) {
+        long openingLots = opening.getLots(account, contract, /* longSide= */ true)
+                + opening.getLots(account, contract, /* longSide= */ false);
+        grossCents += Math.min(
+                MarginMath.multiplySaturated(longLots + shortLots + openingLots, lotMargin),
+                Long.MAX_VALUE - grossCents);
+        if (closing.findEntry(account, contract) < 0 && opening.findEntry(account, contract) < 0) {
             fixedScans[index] += net * lotMargin;
             fixedLongDeltas[index] += Math.max(0, net) * weight;
             fixedShortDeltas[index] += Math.max(0, -net) * weight;
@@ -226,8 +284,11 @@ final class WorstCaseSearch {
             lotMargins[legCount] = lotMargin;
             weights[legCount] = weight;
             netLots[legCount] = net;
-            minLots[legCount] = net - closing.getEntryLongLots(account, closingEntry);
-            maxLots[legCount++] = net + closing.getEntryShortLots(account, closingEntry);
+            minClosedLots[legCount] = net - closing.getLots(account, contract, /* longSide= */ true);
+            maxClosedLots[legCount] = net + closing.getLots(account, contract, /* longSide= */ false);
+            minLots[legCount] = minClosedLots[legCount] - opening.getLots(account, contract, /* longSide= */ false);
+            maxLots[legCount] = maxClosedLots[legCount] + opening.getLots(account, contract, /* longSide= */ true);
+            legCount++;
         }
     }
 }

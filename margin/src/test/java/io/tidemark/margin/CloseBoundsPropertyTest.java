@@ -149,6 +149,38 @@ class CloseBoundsPropertyTest {
         }
     }
 
+    /** The search leaves out what only the rounding of counts and the skew add, which the slack covers. Between months of unequal margin, the
+     * calendar charge of the lots that the skew equals comes on top. */
+    @Test
+    void searchCoversWhatOpeningOrdersAddBeyondTheirMargin() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, 1 + seed % 7, seed % 3 == 0 ? 500 : 3);
+            var opening = new PositionStore();
+            int[] contracts =
+                    trial.random.ints(3, 0, trial.data.getContractCount()).toArray();
+            int[] signedLots = trial.random.ints(3, -2_000, 2_000).toArray();
+            long slack = trial.calculator.computeSlack(trial.held, ACCOUNT);
+            for (int order = 0; order < contracts.length; order++) {
+                slack += trial.calculator.computeAddedSlack(contracts[order], Math.abs(signedLots[order]));
+                if (trial.calculator.canExceedLotMargin(contracts[order])) {
+                    opening.addLots(ACCOUNT, contracts[order], signedLots[order] > 0, Math.abs(signedLots[order]));
+                }
+            }
+            long fundedCents = trial.computeRequirement()
+                    + trial.calculator.computeIncrease(trial.held, new PositionStore(), opening, ACCOUNT);
+
+            for (int order = 0; order < contracts.length; order++) {
+                int lots = trial.random.nextInt(Math.abs(signedLots[order]) + 1);
+                trial.held.addLots(ACCOUNT, contracts[order], signedLots[order] > 0, lots);
+                fundedCents += lots * trial.portfolio.getLotMargin(contracts[order]);
+
+                assertThat(trial.computeRequirement())
+                        .as("seed %d", seed)
+                        .isLessThanOrEqualTo(fundedCents + 2 * slack + computeSkewCharge(trial));
+            }
+        }
+    }
+
     @Test
     void boundOfALotDoesNotGrowWithAChainOfSpreads() {
         ReferenceDataBuilder builder = ReferenceData.builder();
@@ -169,6 +201,18 @@ class CloseBoundsPropertyTest {
 
         assertThat(calculator.computeBound(0, 1) + calculator.computeSlack(held, ACCOUNT))
                 .isLessThan(4_200_00);
+    }
+
+    private static long computeSkewCharge(Trial trial) {
+        long cents = 0;
+        for (int contract = 0; contract < trial.data.getContractCount(); contract++) {
+            Contract terms = trial.data.getContract(contract);
+            long netLots = trial.held.getLots(ACCOUNT, contract, true) - trial.held.getLots(ACCOUNT, contract, false);
+            cents += Math.abs(netLots)
+                    * terms.weight()
+                    * trial.data.getProduct(terms.product()).calendarChargeCents();
+        }
+        return cents * trial.markRange / (100 - trial.markRange);
     }
 
     /** Tries each number of filled lots for the sides from {@code side} on. Each entry of {@code closing} has two sides. */

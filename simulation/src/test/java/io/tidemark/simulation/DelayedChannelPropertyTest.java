@@ -138,11 +138,10 @@ class DelayedChannelPropertyTest {
         exchange.runFor(Duration.ofMillis(random.nextInt(4) == 0 ? random.nextInt(80) : random.nextInt(3)));
     }
 
-    /** With unequal ratios, an opening lot can break a spread that is worth more than its freeze. Only a flat account opens then. */
     private void sendMemberOrder() {
         int account = random.nextBoolean() ? 0 : random.nextInt(COUNTERPARTY);
         boolean isSpender = account == COUNTERPARTY - 1;
-        boolean isOpening = isSpender || (secondRatio == 1 && random.nextInt(4) == 0);
+        boolean isOpening = isSpender || random.nextInt(4) == 0;
         var order = new SimulatedRequest.NewOrder(
                 account,
                 ++lastId,

@@ -64,7 +64,7 @@ final class OrderCheck {
                         order.openLots * Math.max(0, order.maxLotFreeze - order.lotFreeze),
                         Long::sum));
         Set<Account> closingAccounts = streamLiveOrders()
-                .filter(order -> !order.isOpening)
+                .filter(order -> !order.isOpening || canUndoHedge(order.position.contract()))
                 .map(order -> order.position.account())
                 .filter(this::hasHeldBothSides)
                 .collect(Collectors.toSet());
@@ -81,6 +81,15 @@ final class OrderCheck {
             }
         });
         return centsByMember;
+    }
+
+    /** Returns whether an opening lot of {@code contract} may raise a requirement by more than its margin. */
+    private boolean canUndoHedge(Contract contract) {
+        ExchangeFiles.Product product = contract.product();
+        return product.calendarCharge() > 2 * contract.computeLotMargin(contract.settlementPrice()) / contract.weight()
+                || exchange.spreads.stream()
+                        .anyMatch(spread -> spread.productA().equals(product)
+                                || spread.productB().equals(product));
     }
 
     /** {@code request} is what {@code event} answers, or the event itself if it is unsolicited. */

@@ -19,6 +19,9 @@ final class IdealCloses {
     /** The lots of live closes that the positions cover. Only {@link #updateCoveredLots} brings an account up to date. */
     private final PositionStore coveredLots = new PositionStore();
 
+    /** The lots of the live opening orders that can raise a requirement by more than their margin. */
+    private final PositionStore openingLots = new PositionStore();
+
     /** By account, the head of the list of positions that changed since {@link #updateCoveredLots}. */
     private final @Nullable Position[] changedPositions;
 
@@ -63,6 +66,16 @@ final class IdealCloses {
         addClosableLots(close.account, getPosition(close), -lots);
     }
 
+    /** Like {@link #addClosingLots}, for an opening order that had {@code previousLots}. Returns whether the reserve counts it. */
+    boolean updateOpeningLots(IdealOrder order, long previousLots) {
+        order.canExceedMargin =
+                previousLots == 0 ? calculator.canExceedLotMargin(order.contract) : order.canExceedMargin;
+        if (order.canExceedMargin) {
+            openingLots.addLots(order.account, order.contract, order.buy, order.getOpenLots() - previousLots);
+        }
+        return order.canExceedMargin;
+    }
+
     /** Records that a fill added {@code lots}, which may be negative, to a position. */
     void addHeldLots(int account, int contract, boolean isLong, long lots) {
         Position position = positionsByKey.get(toKey(account, contract, isLong));
@@ -73,25 +86,37 @@ final class IdealCloses {
 
     long computeReserve(int account) {
         updateCoveredLots(account);
-        return coveredLots.getEntryCount(account) == 0
-                ? 0
-                : calculator.computeIncrease(positions, coveredLots, account);
+        return calculator.computeIncrease(positions, coveredLots, openingLots, account);
     }
 
     /** Returns the bound that a gateway uses in place of {@link #computeReserve} between two searches. */
     long computeReserveBound(int account) {
         updateCoveredLots(account);
-        return calculator.sumBounds(coveredLots, account);
+        return calculator.sumBounds(coveredLots, openingLots, account);
     }
 
-    /** Returns what {@code extraLots} more lots of {@code close} add to the reserve of its account. */
-    long computeAddedReserve(IdealOrder close, long extraLots) {
-        long lots = Math.min(extraLots, getPosition(close).closableLots.get());
-        if (lots <= 0) {
+    /** Returns what {@code extraLots} more lots of {@code order} add to the reserve of its account. */
+    long computeAddedReserve(IdealOrder order, long extraLots) {
+        long lots = order.opening
+                ? extraLots
+                : Math.min(extraLots, getPosition(order).closableLots.get());
+        if (lots <= 0 || (order.opening && !calculator.canExceedLotMargin(order.contract))) {
             return 0;
         }
-        updateCoveredLots(close.account);
-        return calculator.computeAddedIncrease(positions, coveredLots, close.account, close.contract, !close.buy, lots);
+        long reserve = computeReserve(order.account);
+        boolean isLong = order.buy == order.opening;
+        return Math.max(
+                0,
+                calculator.computeIncreaseWith(
+                                positions,
+                                coveredLots,
+                                openingLots,
+                                order.account,
+                                order.contract,
+                                isLong,
+                                order.opening,
+                                lots)
+                        - reserve);
     }
 
     /** Returns the loss that each lot secures if {@code close} has {@code openLots} at {@code price}. */

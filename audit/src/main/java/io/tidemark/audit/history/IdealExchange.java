@@ -114,7 +114,7 @@ final class IdealExchange {
 
     /** Returns what {@code extraLots} more lots of the order add to the close reserve of its account. */
     long computeAddedReserve(IdealOrder order, long extraLots) {
-        return order.opening ? 0 : closes.computeAddedReserve(order, extraLots);
+        return closes.computeAddedReserve(order, extraLots);
     }
 
     /**
@@ -201,6 +201,9 @@ final class IdealExchange {
         memberFunds.addFrozenCents(order.getOpenLots() * lotMarginCents - previousCents, nowUs);
         if (order.opening) {
             visitLotResources(order, previousLots - order.getOpenLots(), Headroom::add);
+            if (closes.updateOpeningLots(order, previousLots)) {
+                accounts[order.account].invalidateReserve();
+            }
         } else {
             closes.addClosingLots(order, order.getOpenLots() - previousLots);
             accounts[order.account].invalidateReserve();

@@ -15,6 +15,9 @@ final class IdealOrder {
 
     long lotMarginCents;
 
+    /** Whether the close reserve counts this opening order. It is decided with the first lots. */
+    boolean canExceedMargin;
+
     // Looked up on first use: the member's limit if the order opens, and otherwise the position that it closes.
     @Nullable
     Headroom memberLimit;

@@ -12,7 +12,7 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * Derives what an accepted close has to freeze from the positions that the events give. It judges only the sole live close of an
- * account, because events do not show the unconfirmed replaces of others.
+ * account, because events do not show the unconfirmed replaces of others, nor the opening orders that its reserve counts.
  */
 final class CloseFunding {
     /** No step out of a spread exceeds this many lots, or their margin. */
@@ -44,6 +44,7 @@ final class CloseFunding {
     long computeRequiredCents(AuditedEvent acceptance, long sentPrice, PositionStore held) {
         int account = acceptance.account();
         if (liveCloseCounts.get(account) > 0
+                || gateway.hasReservedOpeningLots(account)
                 || gateway.isExemptFromCloseFunding(gateway.getReferenceData().getAccountMember(account))) {
             return acceptance.amount();
         }

@@ -26,6 +26,7 @@ final class CloseReserveModel {
     private final PortfolioCalculator portfolio;
     private final CloseCalculator calculator;
     private final IntFunction<PositionStore> closingLotsOfAccount;
+    private final IntFunction<PositionStore> openingLotsOfAccount;
     private final long[] reserves;
     private final long[] finishedStepLosses;
     private final Map<Integer, Exit> exitsByAccount = new HashMap<>();
@@ -34,7 +35,9 @@ final class CloseReserveModel {
             ReferenceData data,
             PositionStore positions,
             PortfolioCalculator portfolio,
-            IntFunction<PositionStore> closingLotsOfAccount) {
+            IntFunction<PositionStore> closingLotsOfAccount,
+            IntFunction<PositionStore> openingLotsOfAccount) {
+        this.openingLotsOfAccount = openingLotsOfAccount;
         this.data = data;
         this.positions = positions;
         this.portfolio = portfolio;
@@ -134,7 +137,9 @@ final class CloseReserveModel {
     }
 
     private long computeDeficit(int account) {
-        return calculator.computeIncrease(positions, closingLotsOfAccount.apply(account), account) - reserves[account];
+        return calculator.computeIncrease(
+                        positions, closingLotsOfAccount.apply(account), openingLotsOfAccount.apply(account), account)
+                - reserves[account];
     }
 
     private long computeRise(int account, Exit exit) {

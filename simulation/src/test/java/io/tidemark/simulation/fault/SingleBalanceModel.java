@@ -19,8 +19,10 @@ import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.workload.history.HistoryType;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -70,13 +72,16 @@ final class SingleBalanceModel {
     private final Map<Long, Order> orderById = new HashMap<>();
     private final PlainValuation valuation;
 
+    /** The orders whose opening lots can raise the requirement by more than their margin, as of their entry. */
+    private final Set<Long> reservedOrderIds = new HashSet<>();
+
     SingleBalanceModel(Exchange exchange) {
         data = exchange.referenceData();
         positions = exchange.createPositionStore(account -> true);
         calculator = new PortfolioCalculator(data);
         valuation = new PlainValuation(exchange, calculator);
         closeCalculator = new CloseCalculator(data, calculator);
-        reserves = new CloseReserveModel(data, positions, calculator, this::listClosingLots);
+        reserves = new CloseReserveModel(data, positions, calculator, this::listClosingLots, this::listOpeningLots);
         cash = data.getMembers().stream().mapToLong(Member::equityCents).toArray();
     }
 
@@ -175,7 +180,6 @@ final class SingleBalanceModel {
         if (event.type() == HistoryType.FILLED) {
             applyFillToReserve(order, event);
         } else if (order != null
-                && !order.isOpening()
                 && (event.type() == HistoryType.CANCELLED
                         || (event.type() == HistoryType.REPLACED && event.quantity() < order.quantity()))) {
             reserves.resizeReserve(event.account(), /* availableCents= */ 0);
@@ -207,6 +211,9 @@ final class SingleBalanceModel {
 
     private Reason predictNewOrder(SimulatedRequest.NewOrder order) {
         boolean isBuy = order.side() == Side.BUY;
+        if (closeCalculator.canExceedLotMargin(order.contract())) {
+            reservedOrderIds.add(order.orderId());
+        }
         if (order.effect() != Effect.OPEN
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
             long lotLoss =
@@ -222,7 +229,9 @@ final class SingleBalanceModel {
             return Reason.INSUFFICIENT_POSITION;
         }
         long lotMargin = computeOpeningFreeze(order.contract(), isBuy, order.price());
-        return checkCredit(order.account(), order.contract(), isBuy, order.quantity(), order.quantity() * lotMargin);
+        long increase = addOpeningReserve(order.orderId(), order.account(), order.contract(), isBuy, order.quantity());
+        return checkCredit(
+                order.account(), order.contract(), isBuy, order.quantity(), order.quantity() * lotMargin + increase);
     }
 
     private Reason predictReplace(SimulatedRequest.Replace replace, Order order) {
@@ -259,14 +268,48 @@ final class SingleBalanceModel {
                 && (extraCents == 0 || (!addsLoss && Math.abs(replace.price()) <= Math.abs(order.freezePrice())));
         return isReducing
                 ? Reason.NONE
-                : checkCredit(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
+                : checkCredit(
+                        order.account(),
+                        order.contract(),
+                        order.isLong(),
+                        extraLots,
+                        extraCents
+                                + addOpeningReserve(
+                                        replace.orderId(),
+                                        order.account(),
+                                        order.contract(),
+                                        order.isLong(),
+                                        extraLots));
+    }
+
+    /** Returns what {@code lots} add to the reserve, which grows by that if the request passes. */
+    private long addOpeningReserve(long orderId, int account, int contract, boolean isLong, long lots) {
+        long increase =
+                reservedOrderIds.contains(orderId) ? computeAddedIncrease(account, contract, isLong, true, lots) : 0;
+        closeEffect = () -> reserves.addReserve(account, increase);
+        return increase;
+    }
+
+    private long computeAddedIncrease(int account, int contract, boolean isLong, boolean isOpening, long lots) {
+        PositionStore closing = listClosingLots(account);
+        PositionStore opening = listOpeningLots(account);
+        long before = closeCalculator.computeIncrease(positions, closing, opening, account);
+        (isOpening ? opening : closing).addLots(account, contract, isLong, lots);
+        return Math.max(0, closeCalculator.computeIncrease(positions, closing, opening, account) - before);
+    }
+
+    private PositionStore listOpeningLots(int account) {
+        PositionStore opening = new PositionStore();
+        orderById.forEach((orderId, order) -> {
+            if (order.account() == account && order.isOpening() && reservedOrderIds.contains(orderId)) {
+                opening.addLots(account, order.contract(), order.isLong(), order.getOpenLots());
+            }
+        });
+        return opening;
     }
 
     private Reason checkClose(int account, int contract, boolean isLong, long lots, long lossCents) {
-        PositionStore closing = listClosingLots(account);
-        long before = closeCalculator.computeIncrease(positions, closing, account);
-        closing.addLots(account, contract, isLong, lots);
-        long increase = Math.max(0, closeCalculator.computeIncrease(positions, closing, account) - before);
+        long increase = computeAddedIncrease(account, contract, isLong, false, lots);
         closeCents = lossCents + increase;
         Reason reason = closeCents == 0 ? Reason.NONE : checkFunds(data.getAccountMember(account), closeCents);
         closeEffect = () -> reserves.addReserve(account, increase);

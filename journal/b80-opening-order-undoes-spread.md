@@ -1,0 +1,22 @@
+# B80: an opening order undid a spread unfunded
+
+**Found by** a tester, a model, without any fault. **Partly fixed.**
+
+**Symptom.** An account was long 100 X (lot margin 100) and short 100 Y (500). It sold 100 X to open, froze 10,000, and raised its requirement by 38,000.
+
+**Cause.** The documented freeze assumed that an opening lot adds at most its margin.
+
+**Fix.** `CloseBounds` marks the products in which a lot can add more, by their spreads and calendar charge. The close reserve counts opening orders in those products: `WorstCaseSearch` extends
+a leg's interval by their lots, and subtracts their margin. It first drops the lots that the account's own spreads cannot make costly; without that, a gateway's CPU time tripled. So they also get the reserve's other rules: a hedge that opens behind them frees nothing that they can undo, and estimates serve large portfolios.
+Two promises conflict: an opening order needs exactly its lot margin, and nothing is wrongly accepted. The second wins. The order's own freeze is unchanged.
+
+**Still open.** The mark disregards the rounding of counts and the skew between months. In a 3:1 spread of equal value, one opening lot breaks a whole count, and adds 3.8 times its margin. That is
+at most one count for each spread of an account, plus the skew. Counting every order in a linked product would close it, but puts a search on the path of most opening orders and their cancels. That was not built.
+An order is also judged by the terms at its entry, so a later spread or margin rate does not add it to the reserve.
+
+**Tests.** `OpeningReserveTest`, whose `openingLotThatBreaksAWholeCountIsFunded` is expected to fail. `CloseBoundsPropertyTest.searchCoversWhatOpeningOrdersAddBeyondTheirMargin`.
+`DelayedChannelPropertyTest` now opens positions along a 1:3 chain.
+
+**Script.** The tester's `opening_order_breaks_hedge_unfunded` passes.
+
+**Cost.** In a marked product, each opening order, cancel and fill of a two-sided account takes a search or an estimate.

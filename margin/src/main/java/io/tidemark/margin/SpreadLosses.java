@@ -1,0 +1,82 @@
+package io.tidemark.margin;
+
+/**
+ * The most credit that a sequence of spreads can lose if one unit enlarges or reduces a product's delta, in the smooth requirement of
+ * {@link CloseBounds}. Not thread-safe.
+ */
+final class SpreadLosses {
+    /** Of a loss for each unit of delta, from the rounding of doubles. */
+    private static final double MAX_ERROR_CENTS = 0.001;
+
+    // By product, in cents for each unit of delta.
+    private final long[] calendarCharges;
+    private final double[] unitMargins;
+    private final double[] enlargementLosses;
+    private final double[] reductionLosses;
+
+    private double roundingSlack;
+
+    /** The caller owns {@code unitMargins}. */
+    SpreadLosses(long[] calendarCharges, double[] unitMargins) {
+        this.calendarCharges = calendarCharges;
+        this.unitMargins = unitMargins;
+        enlargementLosses = new double[unitMargins.length];
+        reductionLosses = new double[unitMargins.length];
+    }
+
+    /** Must be called for each product of a new sequence. */
+    void clearProduct(int product) {
+        enlargementLosses[product] = 0;
+        reductionLosses[product] = 0;
+        roundingSlack = 0;
+    }
+
+    double getEnlargementLoss(int product) {
+        return enlargementLosses[product];
+    }
+
+    double getReductionLoss(int product) {
+        return reductionLosses[product];
+    }
+
+    double getRoundingSlack() {
+        return roundingSlack;
+    }
+
+    /** Returns whether a lot that moves the delta of {@code product} away from 0 can add more than its margin. */
+    boolean isEnlargementCostly(int product) {
+        return enlargementLosses[product] > MAX_ERROR_CENTS;
+    }
+
+    /** Returns whether a lot in any direction can add more than its margin. */
+    boolean canExceedLotMargin(int product) {
+        return isEnlargementCostly(product)
+                || reductionLosses[product] + calendarCharges[product] > 2 * unitMargins[product] + MAX_ERROR_CENTS;
+    }
+
+    double computeMargin(Spread spread) {
+        return spread.ratioA() * unitMargins[spread.productA()] + spread.ratioB() * unitMargins[spread.productB()];
+    }
+
+    /** Returns the most that later spreads can lose through one leg of one count of {@code spread}. */
+    double prependSpread(Spread spread) {
+        int productA = spread.productA();
+        int productB = spread.productB();
+        double ratioA = spread.ratioA();
+        double ratioB = spread.ratioB();
+        double credit = computeMargin(spread) * spread.creditRate() / Bounds.RATE_ONE;
+        // What the later spreads can lose if one count of this spread frees or uses a leg.
+        double freedLossA = ratioA * enlargementLosses[productA];
+        double freedLossB = ratioB * enlargementLosses[productB];
+        double usedLossA = ratioA * reductionLosses[productA];
+        double usedLossB = ratioB * reductionLosses[productB];
+        double maxFraction = 1 - 1 / Math.max(ratioA, ratioB);
+        // Each leg's credit is also rounded down to a cent.
+        roundingSlack += maxFraction * (freedLossA + freedLossB + Math.max(credit, usedLossA + usedLossB)) + 2;
+        reductionLosses[productA] = Math.max(reductionLosses[productA], (freedLossB + credit) / ratioA);
+        reductionLosses[productB] = Math.max(reductionLosses[productB], (freedLossA + credit) / ratioB);
+        enlargementLosses[productA] = Math.max(enlargementLosses[productA], (usedLossB - credit) / ratioA);
+        enlargementLosses[productB] = Math.max(enlargementLosses[productB], (usedLossA - credit) / ratioB);
+        return Math.max(Math.max(freedLossA, freedLossB), Math.max(usedLossA, usedLossB));
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Account 0 is long 100 X (lot margin $100) and short 100 Y ($500), with a credit of 80%: a requirement of $12,000. Selling one X
+ * raises that by $380, whether it opens or closes. The member has $10,000 available.
+ */
+class OpeningReserveTest extends ScriptedTest {
+    private static final int Y = 1;
+    private static final int SMALL = 2;
+
+    OpeningReserveTest() {
+        super(createSpread());
+    }
+
+    @Test
+    void openingOrderThatUndoesASpreadFreezesItsWholeIncrease() {
+        assertResponse(createSell(0, 27, "100"), Reason.INSUFFICIENT_FUNDS);
+        var order = createSell(0, 20, "100");
+        assertSucceeds(order);
+        assertFunds("7600", "12000");
+
+        assertResponse(createReplace(order, 27, "100"), Reason.INSUFFICIENT_FUNDS);
+        assertSucceeds(createReplace(order, 26, "100"), createBuy(COUNTERPARTY, 10, "100"));
+        assertFunds("6080", "15800");
+        assertSucceeds(createCancel(order));
+        assertWithdrawable("6200");
+    }
+
+    @Test
+    void openingOrderThatAddsToAPositionFreezesOnlyItsMargin() {
+        assertSucceeds(createBuy(0, 100, "100"));
+
+        assertFunds("10000", "12000");
+    }
+
+    @Test
+    void spreadThatOpensBehindARestingOrderFreesNothingThatTheOrderCanUndo() {
+        var order = createSell(1, 5, "110");
+        assertSucceeds(order, createSell(COUNTERPARTY, 5, "100"), createBuy(1, 5, "100"));
+        assertSucceeds(createOrder(COUNTERPARTY, Y, Side.BUY, Effect.OPEN, 5, "100"));
+
+        assertSucceeds(createOrder(1, Y, Side.SELL, Effect.OPEN, 5, "100"));
+
+        assertFunds("1950", "12600");
+        assertThat(describeEvents(order)).containsExactly("accepted 5");
+    }
+
+    @Test
+    void autoCloseThatOpensKeepsTheIncreaseFrozen() {
+        var order = createOrder(0, 0, Side.SELL, Effect.AUTO, 10, "100");
+        assertSucceeds(createDeposit("100000"), order, createReplace(order, 101, "100"));
+
+        assertFunds("38100", "12000");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B80: an opening lot that breaks a whole count of a spread is not funded",
+            withExceptions = AssertionError.class)
+    void openingLotThatBreaksAWholeCountIsFunded() {
+        assertSucceeds(createOrder(2, SMALL, Side.SELL, Effect.OPEN, 1, "100"));
+
+        // The credit of 480 ends, and the scan falls by 100.
+        assertThat(exchange.getFrozenFunds(2)).isEqualTo(380_00);
+    }
+
+    private static Exchange createSpread() {
+        ReferenceData referenceData = ReferenceData.builder()
+                .addProduct("P", "0.1", "0", 5_000, 5_000)
+                .addProduct("Q", "0.1", "0", 5_000, 5_000)
+                .addContract("X", "P", 0, "10", "0.01", "100", "50", "150", "0", 1)
+                .addContract("Y", "Q", 0, "50", "0.01", "100", "50", "150", "0", 1)
+                .addProduct("R", "0.1", "0", 5_000, 5_000)
+                .addProduct("S", "0.1", "0", 5_000, 5_000)
+                .addContract("SMALL", "R", 0, "10", "0.01", "100", "50", "150", "0", 1)
+                .addContract("LARGE", "S", 0, "30", "0.01", "100", "50", "150", "0", 1)
+                .addSpread("P", 1, "Q", 1, "0.8")
+                .addSpread("R", 3, "S", 1, "0.8")
+                .addMember("M0", "22000")
+                .addMember("M1", "1000000")
+                .addMember("M2", "1000")
+                .addAccount("A0", "M0", 0, "")
+                .addAccount("A1", "M0", 1, "")
+                .addAccount("A2", "M2", 1, "")
+                .addAccount("A3", "M1", 1, "")
+                .build();
+        return new Exchange(
+                referenceData,
+                CarriedPositions.builder(referenceData)
+                        .add(0, 0, 100, 0)
+                        .add(0, Y, 0, 100)
+                        .add(2, SMALL, 3, 0)
+                        .add(2, SMALL + 1, 0, 1)
+                        .build());
+    }
+}
