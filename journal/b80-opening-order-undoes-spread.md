@@ -11,7 +11,8 @@ a leg's interval by their lots, and subtracts their margin. It first drops the l
 Two promises conflict: an opening order needs exactly its lot margin, and nothing is wrongly accepted. The second wins. The order's own freeze is unchanged.
 
 **Still open.** The mark disregards the rounding of counts and the skew between months. In a 3:1 spread of equal value, one opening lot breaks a whole count, and adds 3.8 times its margin. That is
-at most one count for each spread of an account, plus the skew. Counting every order in a linked product would close it, but puts a search on the path of most opening orders and their cancels. That was not built.
+at most one count for each spread of an account, plus the skew. Searching those lots too would close it, but the search is inexact where the requirement
+rises by exactly the margin, so ordinary orders would freeze too much. That was not built.
 An order is also judged by the terms at its entry, so a later spread or margin rate does not add it to the reserve.
 
 **Tests.** `OpeningReserveTest`, whose `openingLotThatBreaksAWholeCountIsFunded` is expected to fail. `CloseBoundsPropertyTest.searchCoversWhatOpeningOrdersAddBeyondTheirMargin`.
@@ -19,4 +20,5 @@ An order is also judged by the terms at its entry, so a later spread or margin r
 
 **Script.** The tester's `opening_order_breaks_hedge_unfunded` passes.
 
-**Cost.** In a marked product, each opening order, cancel and fill of a two-sided account takes a search or an estimate.
+**Cost.** In a marked product, each opening order, cancel and fill of a two-sided account takes a search or an estimate. At full size that is a third of a gateway's CPU time in a
+profile of `benchmarks/run state-machines`, so about 50% more than before. The machine was too busy for a direct comparison.

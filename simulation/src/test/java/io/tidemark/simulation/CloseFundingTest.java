@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closes whose funds are in transit, stale or partly missing. */
 class CloseFundingTest {
@@ -202,6 +203,23 @@ class CloseFundingTest {
             exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
             assertResponse(createCounterOrder(X2, Side.BUY, 50, "100"), Reason.NONE);
             runForMs(200);
+        }
+    }
+
+    @Nested
+    class PartlyOffsetLots extends HedgedAccountTest {
+        PartlyOffsetLots() {
+            super(positions -> positions.add(0, X1, 100, 50));
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "The margin that a close releases secures its loss and also funds a later close",
+                withExceptions = AssertionError.class)
+        void releasedMarginThatSecuresALossFundsNoLaterClose() {
+            assertSucceeds(createClose(X1, Side.SELL, 50, "90"));
+
+            assertResponse(createClose(X1, Side.SELL, 50, "100"), Reason.INSUFFICIENT_FUNDS);
         }
     }
 
