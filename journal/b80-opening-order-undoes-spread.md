@@ -22,3 +22,5 @@ An order is also judged by the terms at its entry, so a later spread or margin r
 
 **Cost.** In a marked product, each opening order, cancel and fill of a two-sided account takes a search or an estimate. At full size that is a third of a gateway's CPU time in a
 profile of `benchmarks/run state-machines`, so about 50% more than before. The machine was too busy for a direct comparison.
+With all of this release's changes to closes, `benchmarks/run policies --preset tidemark --duration 2 --commit-us 2000` gives 1.00 false rejects in 100,000 and 3.7 credit
+requests in 1,000 orders, against 0.00 and 2.7 in 0.3.0. The p99 is 7.7 ms in both. That is one run each.
