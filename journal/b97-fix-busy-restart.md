@@ -8,4 +8,4 @@ Now the first resend request of a connection counts. The cutoff is that of the L
 has one response too. For the same reason, no other message ends the doubt about a gap that withholds a Logout.
 `FixResentRequestTest.orderBeforeTheResendRequestOfARestartIsAppliedOnceLikeTheQueuedOne` failed before. The script passes.
 
-If that early order is applied and the connection then breaks before the resend request, the queued orders are taken for old ones: they are refused, or ignored if they are over 241 s older.
+Still open, with a test that is expected to fail: if the Logon has exactly the expected number, that early order is applied and the connection then breaks before the resend request, then the queued orders are taken for old ones: they are refused, or ignored if they are over 241 s older.

@@ -9,6 +9,8 @@ Suspected from the code, and reproduced by a tester, a model, with two scripts i
 
 The first fix of the second passed its test and failed the script: an engine watches a gateway only once it has seen the flag in a new order. `EngineTest` covers that.
 
+`DirectCancelTest` used an earlier order of the same client as its order without the option, which is the old rule. That order now belongs to another client, and a further one shows the new rule.
+
 ## Cost
 
 One more log command for each trading session without the option, and one paced scan of the gateway's orders when a client with earlier requests enables it. If the gateway is lost before

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resent request is applied if it is new, ignored if it has been answered, and refused if that is unknown. */
 class FixResentRequestTest extends GatewayFixture {
@@ -170,6 +171,25 @@ class FixResentRequestTest extends GatewayFixture {
                 .filteredOn(message -> message.matches("35=[83j]\\|.*"))
                 .hasSize(3)
                 .allMatch(message -> message.contains("|150=0|"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B97: an order that precedes a lost resend request makes the queued orders look old",
+            withExceptions = AssertionError.class)
+    void queuedOrderIsAppliedAlthoughTheFirstConnectionOfTheRestartAppliedALaterOne() {
+        settleDay();
+        String queueTime = trader.formatTime(0);
+        advanceTime(Duration.ofMillis(1));
+        FixTestConnection interrupted = trader.reconnect().sendLogon("");
+        interrupted.sendOrder("early", 1, "100");
+        interrupted.disconnect();
+
+        FixTestConnection next = interrupted.reconnect().sendLogon("");
+        next.sendMessage("2", "7=1|16=0|");
+        next.resendOrder(1, "queued", queueTime);
+
+        assertThat(next.readMessages()).last().asString().contains("|150=0|");
     }
 
     @Test

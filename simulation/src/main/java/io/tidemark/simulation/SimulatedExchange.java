@@ -132,6 +132,10 @@ public final class SimulatedExchange {
         return sessions.get(request.getGroup(getReferenceData(), layout)).sendRequest(request);
     }
 
+    public void replaceClientId(int gateway) {
+        sessions.get(gateway).replaceClientId();
+    }
+
     public void enableCancelOnDisconnect(int gateway) {
         sessions.get(gateway).enableCancelOnDisconnect();
     }

@@ -39,7 +39,6 @@ final class SimulatedSession implements OutputListener {
 
     private final int group;
     private final boolean isLedger;
-    private final long clientId;
     private final SimulatedCluster<StateMachine> cluster;
     private final long latencyNs;
     private final Consumer<AuditedEvent> eventListener;
@@ -49,6 +48,7 @@ final class SimulatedSession implements OutputListener {
     /** The path into the log of the current leader. */
     private CommandGate gate = (buffer, offset, length, requestCount) -> false;
 
+    private long clientId;
     private int appliedCount;
     private int arrivedCount;
     private int submittedCount;
@@ -86,7 +86,21 @@ final class SimulatedSession implements OutputListener {
         return call;
     }
 
-    /** Applies to the later orders. The session returns to each new leader in time, so the gateway cancels none. */
+    /** Continues as another client, which does not own the earlier orders. Every request must have its response. */
+    void replaceClientId() {
+        if (!isIdle()) {
+            throw new IllegalStateException("client " + clientId + " has unanswered requests");
+        }
+        clientId += calls.size();
+        calls.clear();
+        appliedCount = 0;
+        arrivedCount = 0;
+        submittedCount = 0;
+        firstUnansweredIndex = 0;
+        leaderTerm = 0;
+    }
+
+    /** Takes effect with the next request. The session returns to each new leader in time, so the gateway cancels none. */
     void enableCancelOnDisconnect() {
         cancelsOnDisconnect = true;
     }

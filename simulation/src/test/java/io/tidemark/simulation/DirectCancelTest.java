@@ -22,6 +22,9 @@ class DirectCancelTest extends ScriptedTest {
     void lostGatewayLosesOnlyItsCancelOnDisconnectOrdersWithinOneSecond(String fault) {
         SimulatedRequest.NewOrder lastingOrder = createBuy(0, 1, "90");
         assertSucceeds(lastingOrder);
+        exchange.replaceClientId(0);
+        SimulatedRequest.NewOrder earlierQuote = createBuy(0, 1, "91");
+        assertSucceeds(earlierQuote);
         exchange.enableCancelOnDisconnect(1);
         SimulatedRequest.NewOrder otherGatewayQuote = createBuy(1, 1, "90");
         assertSucceeds(otherGatewayQuote);
@@ -33,6 +36,7 @@ class DirectCancelTest extends ScriptedTest {
         assertResponse(createSell(COUNTERPARTY, 1, "100"), Reason.NONE);
         healFaults();
         assertThat(describeEvents(quote)).containsExactly("accepted 2", "cancelled 2 disconnected");
+        assertThat(describeEvents(earlierQuote)).containsExactly("accepted 1", "cancelled 1 disconnected");
         assertThat(describeEvents(lastingOrder)).containsExactly("accepted 1");
         assertThat(describeEvents(otherGatewayQuote)).containsExactly("accepted 1");
         SimulatedRequest.NewOrder laterQuote = createBuy(0, 1, "99");
