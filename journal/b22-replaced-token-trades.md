@@ -12,6 +12,8 @@ A fenced gateway accepted the old one for as long as it was cut off.
   Fresh heartbeats would not do: a follower applies some milliseconds after the 200.
 - The replacement stays in progress until every gateway has applied it.
 
+*A first version* refused an unknown token retryably at once while the replica was not ready, which made `NodeProcessTest` fail now and then. Now only a gateway's missing lease counts, and the logon waits for it.
+
 **Conflict.** "No command waits for a fenced gateway" contradicted "200 means in force everywhere". A gateway cannot tell its fence from an outage of shard 0, so refusing tokens without a lease would stop
 every cancel in that outage. The command waits instead. It is in force at the other groups meanwhile.
 

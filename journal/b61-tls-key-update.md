@@ -6,6 +6,9 @@ Found by a tester, a model. Under back pressure in both directions, a key update
 
 **Fix.** Data leaves room for key updates in the output buffer. Reading on without writing them would let a peer queue any number of responses inside the engine.
 
-**Test.** `FramedConnectionTest.keyUpdateDoesNotStopTheInputWhileTheOutputIsBlocked`. The tester's script `design/tls_key_update_deadlocks` passes.
+**Test.** `FramedConnectionTest.keyUpdateDoesNotStopTheInputWhileTheOutputIsBlocked`. The tester's script `design/tls_key_update_deadlocks` passed in three of the first four runs.
+The other, at a load average above 110, had three idle timeouts and no pause over 2 s. That suggests a starved client, but no log was kept.
+
+*Wrong first test:* it passed without the fix, because a socket still takes bytes when it is too full to be selected.
 
 **Cost.** 17 KiB for each TLS connection.

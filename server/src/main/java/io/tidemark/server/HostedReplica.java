@@ -183,7 +183,8 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         Replica<?> replica = service.getReplica();
         agent.addPoller(nowNs -> replica.poll());
         if (service.getRole() != Role.LEDGER) {
-            agent.addPoller(new OrderCapacityPublisher(replica, process.memory().getOrderCapacity(service.getRole())));
+            agent.addPoller(new OrderCapacityPublisher(
+                    service, accountCount -> process.memory().getOrderCapacity(service.getRole(), accountCount)));
         }
         agent.suspendWhile(replica::isApplying);
         agent.addPoller(clients);

@@ -39,7 +39,10 @@ public final class MemoryBudget {
     private static final double MIN_CAPACITY_FACTOR = 1.0 / 64;
 
     private final GroupLayout layout;
-    private final double capacityFactor;
+    private final int openingAccountCount;
+    private final double fullCapacityBytes;
+    private final long spareBytes;
+    private final double bytesPerAccount;
     private final long inputBytes;
 
     /** Refuses a {@code oldGenerationBytes} that would leave next to no capacity. */
@@ -54,7 +57,7 @@ public final class MemoryBudget {
                 + roles.stream()
                         .mapToLong(role -> REPLICA_BYTES + estimateOpeningBytes(topology, exchange, role))
                         .sum();
-        double fullCapacityBytes = roles.stream()
+        fullCapacityBytes = roles.stream()
                         .mapToLong(role -> getFullCapacity(role) * getOrderBytes(role))
                         .sum()
                 / ORDER_SHARE;
@@ -64,8 +67,11 @@ public final class MemoryBudget {
                     "%s needs a heap of at least %d MiB besides the young generation, but has %d MiB; add memory or hosts, or set -Xmx"
                             .formatted(process.name(), requiredBytes / MIB + 1, oldGenerationBytes / MIB));
         }
-        capacityFactor = Math.min(1, (oldGenerationBytes - openingBytes) / fullCapacityBytes);
-        inputBytes = MIN_INPUT_BYTES + (long) (INPUT_SHARE * (oldGenerationBytes - openingBytes));
+        spareBytes = oldGenerationBytes - openingBytes;
+        openingAccountCount = exchange.referenceData().getAccountCount();
+        bytesPerAccount = PROCESS_BYTES_PER_ACCOUNT
+                + roles.stream().mapToDouble(this::getBytesPerAccount).sum();
+        inputBytes = MIN_INPUT_BYTES + (long) (INPUT_SHARE * spareBytes);
     }
 
     /** Returns the bytes that long-lived objects may occupy in this JVM. */
@@ -83,22 +89,33 @@ public final class MemoryBudget {
                 inputBytes, FileDescriptorBudget.getMaxConnectionCount(FileDescriptorBudget.readLimit()));
     }
 
-    /** Returns the live orders that one replica of {@code role} may hold. */
-    int getOrderCapacity(Role role) {
-        return (int) (capacityFactor * getFullCapacity(role));
+    /** Returns the live orders that one replica of {@code role} may hold once the exchange has {@code accountCount} accounts. */
+    int getOrderCapacity(Role role, int accountCount) {
+        double capacityFactor =
+                (spareBytes - bytesPerAccount * (accountCount - openingAccountCount)) / fullCapacityBytes;
+        return (int) (Math.max(0, Math.min(1, capacityFactor)) * getFullCapacity(role));
+    }
+
+    private double getBytesPerAccount(Role role) {
+        return switch (role) {
+            case GATEWAY -> 3_072.0 / layout.gatewayCount();
+            case ENGINE -> 512.0 / layout.engineCount();
+            case LEDGER -> 64.0 / layout.shardCount();
+        };
     }
 
     private long estimateOpeningBytes(Topology topology, Exchange exchange, Role role) {
         long accountCount = exchange.referenceData().getAccountCount();
         long positionCount = exchange.positions().getRowCount();
         long eventCount = BitUtil.findNextPositivePowerOfTwo(topology.tuning().getInt(Setting.EVENT_RING_CAPACITY));
-        return switch (role) {
-            case GATEWAY ->
-                (3_072 * accountCount + 256 * positionCount) / layout.gatewayCount()
-                        + eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES);
-            case ENGINE -> 512 * accountCount / layout.engineCount();
-            case LEDGER -> 64 * (accountCount + positionCount) / layout.shardCount();
-        };
+        return (long) (getBytesPerAccount(role) * accountCount)
+                + switch (role) {
+                    case GATEWAY ->
+                        256 * positionCount / layout.gatewayCount()
+                                + eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES);
+                    case ENGINE -> 0;
+                    case LEDGER -> 64 * positionCount / layout.shardCount();
+                };
     }
 
     /** An engine with room for twice the gateways' orders never cancels one that they have accepted. */

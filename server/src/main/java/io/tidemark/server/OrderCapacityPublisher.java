@@ -4,28 +4,46 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.OrderCapacityEncoder;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.loop.Poller;
+import io.tidemark.server.session.RoleService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntUnaryOperator;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Logs the order capacity of a leader's {@link MemoryBudget} once in each term, so that every replica applies the same one. */
+/** Logs the order capacity that fits the heaps of all replicas of a group, so that they reject the same orders. */
 final class OrderCapacityPublisher implements Poller {
-    private final Replica<?> replica;
-    private final UnsafeBuffer command;
-    private long publishedTerm = -1;
+    private static final long ANNOUNCEMENT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    OrderCapacityPublisher(Replica<?> replica, int maxOrderCount) {
-        this.replica = replica;
-        command = new UnsafeBuffer(
-                Messages.encode(new OrderCapacityEncoder(), capacity -> capacity.maxOrderCount(maxOrderCount)));
+    private final RoleService service;
+    private final IntUnaryOperator capacityOfAccountCount;
+    private long nextAnnouncementNs = Long.MIN_VALUE;
+    private long announcedTerm = -1;
+    private long publishedTerm = -1;
+    private int publishedCapacity;
+
+    OrderCapacityPublisher(RoleService service, IntUnaryOperator capacityOfAccountCount) {
+        this.service = service;
+        this.capacityOfAccountCount = capacityOfAccountCount;
     }
 
     @Override
     public long poll(long nowNs) {
-        if (replica.isLeader()
-                && publishedTerm != replica.getTerm()
-                && replica.submit(command, 0, command.capacity())) {
-            publishedTerm = replica.getTerm();
-            return nowNs;
+        Replica<?> replica = service.getReplica();
+        if (nowNs >= nextAnnouncementNs || announcedTerm != replica.getTerm()) {
+            nextAnnouncementNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
+            announcedTerm = replica.getTerm();
+            service.getLeaderLink()
+                    .announceOrderCapacity(capacityOfAccountCount.applyAsInt(
+                            service.getReferenceData().getAccountCount()));
         }
-        return NO_DEADLINE;
+        int capacity = service.getLeaderLink().getGroupOrderCapacity();
+        if (replica.isLeader() && (publishedTerm != replica.getTerm() || publishedCapacity != capacity)) {
+            byte[] command = Messages.encode(new OrderCapacityEncoder(), message -> message.maxOrderCount(capacity));
+            if (replica.submit(new UnsafeBuffer(command), 0, command.length)) {
+                publishedTerm = replica.getTerm();
+                publishedCapacity = capacity;
+                return nowNs;
+            }
+        }
+        return nextAnnouncementNs;
     }
 }

@@ -78,12 +78,9 @@ public final class Authenticator {
                         .allMatch(user -> user != null && user.role() != UserRole.MEMBER)) {
             return CompletableFuture.completedFuture(true);
         }
-        // A member's addition completes without a fenced gateway, which is not ready.
         return service.getLeaderLink()
-                .startCatchUp()
-                .thenApply(isCurrent -> isCurrent
-                        && (service.isReady()
-                                || hashes.stream().allMatch(hash -> isRevoked(hash) || findPrincipal(hash) != null)));
+                .startCatchUp(() -> service.hasCompletedChanges()
+                        || hashes.stream().allMatch(hash -> isRevoked(hash) || findPrincipal(hash) != null));
     }
 
     /** Returns the holder of {@code token}, or null if it is not valid. */

@@ -96,6 +96,12 @@ public final class GatewayService extends RoleService {
         return super.isReady() && getGateway().isReady();
     }
 
+    /** A fenced gateway lacks a lease. */
+    @Override
+    public boolean hasCompletedChanges() {
+        return getGateway().isReady();
+    }
+
     @Override
     public CommandGate openGate(Principal sender) {
         return admissionControl.openGate(sender);

@@ -3,6 +3,8 @@ package io.tidemark.server.session;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.OrderCapacityDecoder;
+import io.tidemark.protocol.wire.OrderCapacityEncoder;
 import io.tidemark.protocol.wire.ReadIndexRequestDecoder;
 import io.tidemark.protocol.wire.ReadIndexRequestEncoder;
 import io.tidemark.protocol.wire.ReadIndexResponseDecoder;
@@ -14,14 +16,18 @@ import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** What any replica asks of its group's leader: Raft's read index, and the logging of a {@code TokenStatus}. Event-loop thread only. */
+/** What a replica asks of its group's leader: Raft's read index, the logging of a {@code TokenStatus}, and an order capacity that
+ * fits its heap. Event-loop thread only. */
 public final class LeaderLink implements ReplicaExtension {
     public static final long CATCH_UP_TIMEOUT_MS = 2_000;
 
@@ -35,9 +41,11 @@ public final class LeaderLink implements ReplicaExtension {
         final CompletableFuture<Boolean> result = new CompletableFuture<>();
         final long firstRequestId;
         final long deadlineNs;
+        final BooleanSupplier condition;
         long readIndex = UNKNOWN_INDEX;
 
-        Waiter(long firstRequestId, long deadlineNs) {
+        Waiter(long firstRequestId, long deadlineNs, BooleanSupplier condition) {
+            this.condition = condition;
             this.firstRequestId = firstRequestId;
             this.deadlineNs = deadlineNs;
         }
@@ -54,6 +62,7 @@ public final class LeaderLink implements ReplicaExtension {
     private long nextRequestId;
 
     private long lastRequestNs;
+    private final int[] capacitiesByReplica = new int[ReplicaIds.REPLICA_COUNT];
 
     LeaderLink(Replica<?> replica, ServiceContext context) {
         this.replica = replica;
@@ -61,16 +70,17 @@ public final class LeaderLink implements ReplicaExtension {
         ownId = context.replicaConfig().node();
         network = context.environment().network();
         clock = context.environment().clock();
+        Arrays.fill(capacitiesByReplica, Integer.MAX_VALUE);
         nextRequestId = clock.nanoTime();
         lastRequestNs = clock.nanoTime() - RETRY_INTERVAL_NS;
     }
 
     /**
-     * Completes with true once this replica has applied every entry that was committed before the call, and with false after
+     * Completes with true once this replica has applied every entry that was committed before the call and {@code condition} holds, and with false after
      * {@link #CATCH_UP_TIMEOUT_MS}.
      */
-    public CompletableFuture<Boolean> startCatchUp() {
-        var waiter = new Waiter(nextRequestId, clock.nanoTime() + MILLISECONDS.toNanos(CATCH_UP_TIMEOUT_MS));
+    public CompletableFuture<Boolean> startCatchUp(BooleanSupplier condition) {
+        var waiter = new Waiter(nextRequestId, clock.nanoTime() + MILLISECONDS.toNanos(CATCH_UP_TIMEOUT_MS), condition);
         waiters.add(waiter);
         return waiter.result;
     }
@@ -82,15 +92,39 @@ public final class LeaderLink implements ReplicaExtension {
                 : sendToLeader(command);
     }
 
+    /** Tells both peers, so that either knows it as a later leader, also while this replica is down. */
+    public void announceOrderCapacity(int maxOrderCount) {
+        capacitiesByReplica[ReplicaIds.getReplica(ownId)] = maxOrderCount;
+        byte[] message = Messages.encode(new OrderCapacityEncoder(), capacity -> capacity.maxOrderCount(maxOrderCount));
+        for (int peer = 0; peer < ReplicaIds.REPLICA_COUNT; peer++) {
+            if (ReplicaIds.getNode(group, peer) != ownId) {
+                sendMessage(ReplicaIds.getNode(group, peer), message);
+            }
+        }
+    }
+
+    /** Returns the smallest capacity that a replica of the group has last announced. */
+    public int getGroupOrderCapacity() {
+        int minCapacity = Integer.MAX_VALUE;
+        for (int capacity : capacitiesByReplica) {
+            minCapacity = Math.min(minCapacity, capacity);
+        }
+        return minCapacity;
+    }
+
     @Override
     public long poll() {
         if (waiters.isEmpty()) {
             return Long.MAX_VALUE;
         }
         long nowNs = clock.nanoTime();
-        while (!waiters.isEmpty() && (hasCaughtUp(waiters.element()) || nowNs >= waiters.element().deadlineNs)) {
-            Waiter waiter = waiters.remove();
-            waiter.result.complete(hasCaughtUp(waiter));
+        for (Iterator<Waiter> remaining = waiters.iterator(); remaining.hasNext(); ) {
+            Waiter waiter = remaining.next();
+            boolean hasCaughtUp = hasCaughtUp(waiter);
+            if (hasCaughtUp || nowNs >= waiter.deadlineNs) {
+                remaining.remove();
+                waiter.result.complete(hasCaughtUp);
+            }
         }
         if (waiters.isEmpty()) {
             return Long.MAX_VALUE;
@@ -118,6 +152,10 @@ public final class LeaderLink implements ReplicaExtension {
                 var response = Messages.wrapDecoder(new ReadIndexResponseDecoder(), buffer, offset);
                 onReadIndex(response.requestId(), response.readIndex());
             }
+            case OrderCapacityDecoder.TEMPLATE_ID ->
+                capacitiesByReplica[ReplicaIds.getReplica(node)] = Messages.wrapDecoder(
+                                new OrderCapacityDecoder(), buffer, offset)
+                        .maxOrderCount();
             case TokenStatusDecoder.TEMPLATE_ID -> replica.submit(buffer, offset, length);
             default -> {
                 return false;
@@ -132,7 +170,7 @@ public final class LeaderLink implements ReplicaExtension {
     }
 
     private boolean hasCaughtUp(Waiter waiter) {
-        return replica.getAppliedIndex() >= waiter.readIndex;
+        return replica.getAppliedIndex() >= waiter.readIndex && waiter.condition.getAsBoolean();
     }
 
     private long getRequestTimeNs() {

@@ -64,6 +64,11 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
                 && replica.getAppliedIndex() > 0;
     }
 
+    /** Returns false while a command, such as the addition of a member, may have completed without this group. */
+    public boolean hasCompletedChanges() {
+        return true;
+    }
+
     public final int getGroup() {
         return group;
     }

@@ -7,9 +7,11 @@ import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.simulation.Call;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OverloadTest {
 
@@ -31,6 +33,14 @@ class OverloadTest {
 
         double excessCount = (load - 1) * Bottleneck.ORDERS_PER_SECOND * durationSeconds;
         assertThat((double) rejectedCount).isGreaterThan(excessCount / 2);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B62: cancels wait behind excess that takes longer to reject than to send",
+            withExceptions = AssertionError.class)
+    void requestsStayTimelyWhenTheRejectionsAloneExceedTheGateway() {
+        new OverloadRun(1, Bottleneck.GATEWAY).verifyOverload(/* load= */ 20, Duration.ofSeconds(2));
     }
 
     @ParameterizedTest
