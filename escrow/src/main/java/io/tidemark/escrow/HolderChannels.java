@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.DenialEncoder;
 /** Sends a shard's messages to the holders, and records the effect of each in its loan. */
 final class HolderChannels {
 
+    private final MessageSink sink;
     private final MessageWriter writer;
     private final AllocationEncoder allocationEncoder = new AllocationEncoder();
     private final DenialEncoder denialEncoder = new DenialEncoder();
@@ -16,7 +17,12 @@ final class HolderChannels {
     private long nowNs;
 
     HolderChannels(MessageSink sink) {
+        this.sink = sink;
         writer = new MessageWriter(sink);
+    }
+
+    boolean isResponsive(Loan loan) {
+        return sink.isResponsive(loan.holder);
     }
 
     void beginEntry(long logTimeNs) {

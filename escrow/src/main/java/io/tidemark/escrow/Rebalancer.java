@@ -217,9 +217,9 @@ final class Rebalancer {
                 .toList();
     }
 
-    private static List<Loan> listResponsiveLoans(Pool pool) {
+    private List<Loan> listResponsiveLoans(Pool pool) {
         return pool.loans.stream()
-                .filter(loan -> !loan.isFenced && !loan.isCutUnanswered())
+                .filter(loan -> !loan.isFenced && !loan.isCutUnanswered() && holders.isResponsive(loan))
                 .toList();
     }
 }

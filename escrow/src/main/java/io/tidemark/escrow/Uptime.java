@@ -13,7 +13,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * How long a group has run without an outage, which is a leader change after more than 10 s of wall time without an
- * entry. A shard compares its own outage with its peers' uptimes to tell it from a restart of the whole cluster.
+ * entry, or after the clock was set back by that much. A shard compares its own outage with its peers' uptimes to tell it from a restart of the whole cluster.
  */
 public final class Uptime {
 
@@ -31,7 +31,7 @@ public final class Uptime {
 
     public void beginEntry(long logTimeNs, long entryWallTimeUs) {
         nowNs = logTimeNs;
-        gapNs = TimeUnit.MICROSECONDS.toNanos(entryWallTimeUs - wallTimeUs);
+        gapNs = TimeUnit.MICROSECONDS.toNanos(Math.abs(entryWallTimeUs - wallTimeUs));
         wallTimeUs = entryWallTimeUs;
     }
 

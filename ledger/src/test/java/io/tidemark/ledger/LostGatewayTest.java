@@ -109,10 +109,12 @@ class LostGatewayTest {
         assertThat(exchange.getCounter(0, LedgerCounter.RECLAIMS_TOTAL)).isOne();
     }
 
-    @Test
-    void gatewayHasLongerToReturnAfterTheWholeClusterRestarts() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, -2})
+    void gatewayHasLongerToReturnAfterTheWholeClusterRestarts(int clockShiftHours) {
         cluster.isolateGroup(LOST_GATEWAY);
         cluster.pauseFor(Duration.ofHours(1));
+        cluster.shiftWallClock(Duration.ofHours(clockShiftHours));
         IntStream.range(0, cluster.layout.getGroupCount()).forEach(cluster::changeLeader);
 
         cluster.runFor(Duration.ofSeconds(119));

@@ -68,6 +68,7 @@ final class TestCluster {
     long wallClockOffsetUs;
 
     private long nowNs;
+    private long wallClockOffsetNs;
 
     TestCluster(Exchange exchange, GroupLayout layout, GatewayListener gatewayListener, LedgerListener ledgerListener) {
         this.exchange = exchange;
@@ -175,6 +176,10 @@ final class TestCluster {
         nowNs += duration.toNanos();
     }
 
+    void shiftWallClock(Duration offset) {
+        wallClockOffsetNs += offset.toNanos();
+    }
+
     void runFor(Duration duration) {
         long endNs = nowNs + duration.toNanos();
         while (nowNs < endNs) {
@@ -259,7 +264,8 @@ final class TestCluster {
         Stream.of(groups.get(group), secondReplicas.get(group))
                 .filter(Objects::nonNull)
                 .forEach(machine -> {
-                    machine.beginEntry(nowNs, TimeUnit.NANOSECONDS.toMicros(nowNs) + wallClockOffsetUs);
+                    machine.beginEntry(
+                            nowNs, TimeUnit.NANOSECONDS.toMicros(nowNs + wallClockOffsetNs) + wallClockOffsetUs);
                     body.accept(machine);
                     machine.endEntry();
                 });

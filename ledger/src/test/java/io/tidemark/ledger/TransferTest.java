@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Reason;
@@ -50,6 +51,24 @@ class TransferTest {
         assertThat(transferFunds(2, TransferType.WITHDRAW, amount)).containsExactly(Reason.NONE);
 
         assertThat(transferFunds(3, TransferType.DEPOSIT, amount)).containsExactly(Reason.NONE);
+    }
+
+    @Test
+    void recallRestoresNoSliceToAStoppedEngine() {
+        assertThat(transferFunds(1, TransferType.WITHDRAW, 1_000_00)).containsExactly(Reason.NONE);
+        exchange.cluster.isolateGroup(exchange.cluster.layout.getEngineGroup(1));
+        exchange.cluster.runFor(Duration.ofSeconds(3));
+        assertThat(transferFunds(2, TransferType.DEPOSIT, 100_000_00)).containsExactly(Reason.NONE);
+        exchange.placeBuyOrder("S0", 1, "100");
+
+        exchange.sendTransfer(0, 3, TransferType.WITHDRAW, 1_00);
+        exchange.placeBuyOrder("S1", 1, "100");
+
+        assertThat(exchange.cluster
+                        .getLedger(0)
+                        .peekPool(ResourceIds.getFunds(0))
+                        .getOutstanding(exchange.cluster.layout.getEngineGroup(1)))
+                .isZero();
     }
 
     @Test

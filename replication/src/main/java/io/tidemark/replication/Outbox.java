@@ -14,5 +14,6 @@ public interface Outbox extends MessageSink {
      * failover takes and has not caught up since, or the backlog exceeds its limit. {@link #send} never refuses, so a sender bounds the backlog by
      * withholding optional messages while this is false. Takes constant time.
      */
+    @Override
     boolean isResponsive(int group);
 }

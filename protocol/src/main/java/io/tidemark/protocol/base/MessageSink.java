@@ -15,4 +15,9 @@ public interface MessageSink {
     default boolean isFull(int group) {
         return false;
     }
+
+    /** Returns false if {@code group} has stopped acknowledging its messages. */
+    default boolean isResponsive(int group) {
+        return true;
+    }
 }
