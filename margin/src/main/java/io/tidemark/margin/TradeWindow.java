@@ -109,14 +109,9 @@ final class TradeWindow {
 
     /** Ignores a repetition. */
     void addTrade(Trade trade) {
-        int index = tradeCount;
-        for (; isAtOrAfter(index - 1, trade.closedDay, trade.stamp); index--) {
-            if (!isAtOrAfter(index - 1, trade.closedDay, trade.stamp + 1) && getContract(index - 1) <= trade.contract) {
-                if (getContract(index - 1) == trade.contract) {
-                    return;
-                }
-                break;
-            }
+        int index = findInsertionIndex(trade);
+        if ((index > 0 && compareKeys(index - 1, trade) == 0) || (index == 0 && totalShare >= retainedShare)) {
+            return;
         }
         int offset = insertRow(index);
         fields[offset + CLOSED_DAY] = trade.closedDay;
@@ -156,6 +151,32 @@ final class TradeWindow {
             }
             totalShare += getShare(tradeCount - 1);
         });
+    }
+
+    /** Returns the index of the first trade after {@code trade}. A relay repeats whole windows, so the search is binary. */
+    private int findInsertionIndex(Trade trade) {
+        if (tradeCount == 0 || compareKeys(tradeCount - 1, trade) <= 0) {
+            return tradeCount;
+        }
+        int low = 0;
+        for (int high = tradeCount - 1; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (compareKeys(middle, trade) <= 0) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private int compareKeys(int index, Trade trade) {
+        if (getClosedDay(index) != trade.closedDay) {
+            return Integer.compare(getClosedDay(index), trade.closedDay);
+        }
+        return getStamp(index) != trade.stamp
+                ? Long.compare(getStamp(index), trade.stamp)
+                : Integer.compare(getContract(index), trade.contract);
     }
 
     /** Returns the offset of a new row at {@code index}. */
