@@ -152,12 +152,12 @@ final class Marks {
 
     /** Returns the lowest price to which trades can move the mark, unless its anchor is lower. */
     long getLowerBound(int contract) {
-        return calculator.getWidestTerms(contract).lowerLimit() + Math.min(0, calculator.getBasis(contract));
+        return calculator.getWidestTerms(contract).lowerLimit();
     }
 
     /** Returns the highest price to which trades can move the mark, unless its anchor is higher. */
     long getUpperBound(int contract) {
-        return calculator.getWidestTerms(contract).upperLimit() + Math.max(0, calculator.getBasis(contract));
+        return calculator.getWidestTerms(contract).upperLimit();
     }
 
     /** Recomputes the mark, and returns whether it changed. */

@@ -154,6 +154,7 @@ final class Members {
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
         member.unconfirmedGains.addFill(
                 marks.getProduct(contract),
+                contract,
                 member.valuation.version,
                 fill.tradeId(),
                 isLong ? lots : -lots,

@@ -7,6 +7,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,13 +26,13 @@ final class UnconfirmedGains {
         /** In units of 10<sup>-4</sup>. Negative at a new low, until {@link #beginChange} starts from there. */
         final WideSum gain = new WideSum();
 
-        /** The version of the marks at the latest confirmation, and that up to which anchors do not count toward the next. */
+        /** The version of the marks at which anchors were last considered, and that up to which anchors they do not count toward a confirmation. */
         long confirmedVersion;
 
         long oldestAnchorVersion;
 
-        /** Whether the member has traded the product since the latest confirmation. */
-        boolean hasFill;
+        /** The contracts that the member has traded since the latest confirmation. */
+        final BitSet filledContracts = new BitSet();
 
         /** Of the latest change. The two fills of a self-trade are one change. */
         long tradeId = NO_TRADE;
@@ -82,10 +83,10 @@ final class UnconfirmedGains {
     }
 
     /** Adds the gain of a fill against the marks of {@code version}. */
-    void addFill(int product, long version, long tradeId, long boughtLots, long gainPerLot) {
+    void addFill(int product, int contract, long version, long tradeId, long boughtLots, long gainPerLot) {
         ProductGain entry = getOrAddGain(product, version);
         entry.beginChange(tradeId);
-        entry.hasFill = true;
+        entry.filledContracts.set(contract);
         entry.gain.addProduct(boughtLots, gainPerLot);
     }
 
@@ -104,6 +105,9 @@ final class UnconfirmedGains {
         for (ProductGain entry : gains) {
             if (isConfirmed(entry, member.index, target, positions, marks)) {
                 restartFromAnchors(entry, member.index, target, positions, marks);
+            } else if (marks.getLatestAnchorVersion(entry.product) <= target.version) {
+                // An anchor confirms when it arrives or never, since it vouches for no later fill.
+                entry.confirmedVersion = target.version;
             }
         }
     }
@@ -115,17 +119,21 @@ final class UnconfirmedGains {
             output.writeLong(entry.oldestAnchorVersion);
             output.writeLong(entry.tradeId);
             entry.gain.writeSnapshot(output);
-            output.writeBoolean(entry.hasFill);
+            Snapshots.writeBits(output, entry.filledContracts);
         });
     }
 
-    void readSnapshot(DataInput input) throws IOException {
+    void readSnapshot(DataInput input, int contractCount) throws IOException {
         Snapshots.readEach(input, () -> {
             ProductGain entry = getOrAddGain(input.readInt(), input.readLong());
             entry.oldestAnchorVersion = input.readLong();
             entry.tradeId = input.readLong();
             entry.gain.readSnapshot(input);
-            entry.hasFill = Snapshots.getVersion(input) < 4 || input.readBoolean();
+            if (Snapshots.getVersion(input) >= 4) {
+                Snapshots.readBits(input, entry.filledContracts);
+            } else {
+                entry.filledContracts.set(0, contractCount);
+            }
         });
     }
 
@@ -144,7 +152,7 @@ final class UnconfirmedGains {
             if (version > target.version
                     || (version <= entry.oldestAnchorVersion
                             && netLots != 0
-                            && (entry.hasFill
+                            && (entry.filledContracts.get(contract)
                                     || target.getLotValue(contract) != marks.computeWorstValue(contract, netLots)))) {
                 return false;
             }
@@ -166,7 +174,7 @@ final class UnconfirmedGains {
             }
         }
         entry.confirmedVersion = target.version;
-        entry.hasFill = false;
+        entry.filledContracts.clear();
         // While a gain remains, a new mark of the contract with the oldest anchor suffices, as when an operator marks
         // them in turn.
         entry.oldestAnchorVersion = toCents(remainingGain) > 0 ? oldestAnchorVersion : target.version;

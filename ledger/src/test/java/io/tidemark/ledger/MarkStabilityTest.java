@@ -9,8 +9,10 @@ import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
 class MarkStabilityTest {
@@ -41,6 +43,62 @@ class MarkStabilityTest {
         }
         market.openLots("NEXT", 500, "97");
         market.assertMarks("102", "97", "102");
+    }
+
+    @Test
+    void basisTakesNoMarkBeyondTheLimit() {
+        market.closeLots("NEXT", 500, "95");
+        market.openLots("FRONT", 10, "100");
+        market.openLots("NEXT", 600, "95");
+
+        market.openLots("FRONT", 1_000, "80");
+
+        market.assertMarks("80", "80", "80");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B122: an engine that lacks another's open interest takes its own trade for a lead trade",
+            withExceptions = AssertionError.class)
+    void fewLotsOnAnEngineThatMissedTheLeadsGrowthMoveOnlyTheirOwnMark() {
+        var thinMarket = new MarkFixture(1, 0, 0);
+        int backEngine = thinMarket.cluster.layout.getEngineGroup(1);
+        IntStream.range(1, thinMarket.cluster.layout.getGroupCount())
+                .forEach(group -> thinMarket.cluster.cutChannel(group, backEngine));
+        thinMarket.openLots("FRONT", 5_000, "100");
+        thinMarket.openLots("BACK", 20, "90");
+
+        thinMarket.healChannels();
+
+        thinMarket.assertMarks("100", "100", "90");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B124: after an operator's mark, lead trades return a month to the ratio of the settlement prices",
+            withExceptions = AssertionError.class)
+    void fallOfTheLeadAfterAProductMarkRaisesNoMark() {
+        market.openLots("BACK", 100, "90");
+        market.completeCommand(createProductMark("FRONT", "99"));
+
+        market.openLots("FRONT", 500, "98");
+
+        assertThat(market.listMarks().get(2)).isLessThanOrEqualTo(Prices.parse("90"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B125: a mark that waits for a listing is ordered behind the trades in between",
+            withExceptions = AssertionError.class)
+    void productMarkThatWaitsForAListingErasesNoLaterTrade() {
+        market.cluster.cutChannel(market.cluster.layout.getShardGroup(0), market.cluster.layout.getShardGroup(1));
+        market.exchange.executeCommand(createListing("NEW", 0));
+        market.exchange.executeCommand(createProductMark("FRONT", "99"));
+        market.openLots("FRONT", 500, "91");
+
+        market.healChannels();
+
+        market.assertMarks("91", "91", "91", "91");
     }
 
     @Test

@@ -46,6 +46,28 @@ class UnconfirmedGainsTest {
     }
 
     @Test
+    void markThatConfirmedNothingDoesNotConfirmALaterClose() {
+        buyLots("BACK", 9, "100");
+        market.completeCommand(createMark("FRONT", "100"));
+        market.openLots("BACK", 1_000, "90");
+        market.executeTrade("L", "M", "BACK", Effect.CLOSE, 10, "100");
+
+        market.openLots("NEXT", 100, "101");
+
+        assertWithheld("1000");
+    }
+
+    @Test
+    void unchangedPositionNeedsNoMarkAfterAFillInAnotherContract() {
+        buyLots("BACK", 9, "100");
+        reverseFall("BACK");
+
+        market.completeCommand(createMark("BACK", "100"));
+
+        assertWithheld("0");
+    }
+
+    @Test
     void markOfOneContractInventsNoGainInAnother() {
         market.completeCommand(createMark("BACK", "100"));
         market.openLots("FRONT", 500, "107");

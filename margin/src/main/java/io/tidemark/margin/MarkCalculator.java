@@ -236,18 +236,27 @@ public final class MarkCalculator {
                     && events.isAfterAnchor(window, index, contract)
                     && window.hasSameTerms(index, newest));
             for (int value = 0; value < prices.getValueCount(); value++) {
-                long price = convertLeadPrice(contract, window, newest, prices.getValue(value)) + basis;
+                long price = addBasis(
+                        contract, convertLeadPrice(contract, window, newest, prices.getValue(value)), basis, newest);
                 quotient += price / FULL_SHARE * prices.getWeight(value);
                 remainder += price % FULL_SHARE * prices.getWeight(value);
             }
             prices.clear();
         }
-        long anchor = events.getAnchor(contract).price() + basis;
+        long anchor = addBasis(contract, events.getAnchor(contract).price(), basis, window.getTradeCount() - 1);
         quotient += anchor / FULL_SHARE * missingShare;
         remainder += anchor % FULL_SHARE * missingShare;
         long floor = quotient + Math.floorDiv(remainder, FULL_SHARE);
         return terms.getWidestTerms(contract)
                 .roundToward(floor >= anchor || remainder % FULL_SHARE == 0 ? floor : floor + 1, anchor);
+    }
+
+    /** Stops at the limits of the lead trade at {@code index}, which exists if there is a basis. */
+    private long addBasis(int contract, long price, long basis, int index) {
+        return basis == 0
+                ? price
+                : terms.getTerms(contract, events.getLeadWindow(contract).getLimitVersion(index))
+                        .clampToLimits(price + basis, events.getAnchor(contract).price());
     }
 
     /** Returns what {@code price}, in the contract and under the limits of the trade at {@code index}, implies for {@code contract}. */

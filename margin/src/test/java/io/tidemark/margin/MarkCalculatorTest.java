@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarkCalculatorTest {
     private static final int FRONT = 0;
@@ -107,6 +108,34 @@ class MarkCalculatorTest {
 
             assertThat(listMarks(interleaved)).isEqualTo(listMarks(inOrder));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B123: each group judges the trades of release 0.3.0 by the lead that it knows",
+            withExceptions = AssertionError.class)
+    void tradesOfThePreviousReleaseGiveTheSameMarksInAnyOrder() {
+        var reordered = new MarkCalculator(new Exchange(DATA));
+        UnsafeBuffer first = encodePreviousTrade(MINI, 1, "3", 200);
+        UnsafeBuffer second = encodePreviousTrade(FRONT, 2, "2", 1_000);
+        calculator.addTrade(first, 0);
+        calculator.addTrade(second, 0);
+        reordered.addTrade(second, 0);
+        reordered.addTrade(first, 0);
+
+        assertThat(listMarks(reordered)).isEqualTo(listMarks(calculator));
+    }
+
+    private static UnsafeBuffer encodePreviousTrade(int contract, long stamp, String price, long openInterest) {
+        return new UnsafeBuffer(Messages.encode(
+                new MarkTradeEncoder(),
+                message -> message.price(Prices.parse(price))
+                        .stamp(stamp)
+                        .contract(contract)
+                        .quantity(200)
+                        .openInterest(openInterest)
+                        .impliedPrice(Prices.parse("2"))
+                        .limitVersion(MarkTradeEncoder.limitVersionNullValue())));
     }
 
     @Test

@@ -133,16 +133,20 @@ final class PlainMarks {
     }
 
     private long averageLeadTrades(int contract, long basis) {
+        long anchor = addBasis(contract, anchors[contract], basis);
         BigInteger[] moveSum = {BigInteger.ZERO};
         visitLatest(
                 streamTrades(contract).filter(Trade::isLead),
                 FULL_SHARE,
-                (trade, share) -> moveSum[0] =
-                        moveSum[0].add(BigInteger.valueOf(convertPrice(trade, contract) - anchors[contract])
+                (trade, share) -> moveSum[0] = moveSum[0].add(
+                        BigInteger.valueOf(addBasis(contract, convertPrice(trade, contract), basis) - anchor)
                                 .multiply(BigInteger.valueOf(share))));
         long move = moveSum[0].divide(BigInteger.valueOf(FULL_SHARE)).longValueExact();
-        long anchor = anchors[contract] + basis;
         return data.getContract(contract).roundToward(anchor + move, anchor);
+    }
+
+    private long addBasis(int contract, long price, long basis) {
+        return basis == 0 ? price : data.getContract(contract).clampToLimits(price + basis, anchors[contract]);
     }
 
     private long convertPrice(Trade trade, int index) {

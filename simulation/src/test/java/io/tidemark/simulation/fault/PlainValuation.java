@@ -9,6 +9,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Side;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -40,7 +41,7 @@ final class PlainValuation {
         /** Anchors up to this number confirm nothing. */
         long anchorNumber;
 
-        boolean hasFill;
+        final BitSet filledContracts = new BitSet();
 
         long computeProfit() {
             return IntStream.range(0, netLots.length)
@@ -60,7 +61,7 @@ final class PlainValuation {
                     .toArray();
             if (IntStream.of(held)
                     .allMatch(contract -> anchorNumbers[contract] > anchorNumber
-                            || (!hasFill && computeGainSinceWorstMark(contract) == 0))) {
+                            || (!filledContracts.get(contract) && computeGainSinceWorstMark(contract) == 0))) {
                 long remainingGain = IntStream.of(held)
                         .mapToLong(this::computeGainSinceWorstMark)
                         .sum();
@@ -70,7 +71,7 @@ final class PlainValuation {
                                 .mapToLong(contract -> anchorNumbers[contract])
                                 .min()
                                 .orElseThrow();
-                hasFill = false;
+                filledContracts.clear();
                 lowestProfit = Math.max(lowestProfit, computeProfit() - remainingGain);
             }
         }
@@ -135,7 +136,7 @@ final class PlainValuation {
             for (AuditedEvent fill : sides) {
                 long lots = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
                 getBook(fill.account(), fill.contract()).addLots(fill.contract(), lots, fill.price());
-                getBook(fill.account(), fill.contract()).hasFill = true;
+                getBook(fill.account(), fill.contract()).filledContracts.set(fill.contract());
             }
             recordLowestProfits();
             marks.addTrade(sides.get(0), sides.get(1));
