@@ -21,6 +21,8 @@ more than 32 legs and products is now one linear pass.
 **Tests.** `CloseBoundsPropertyTest.boundOfALotDoesNotGrowWithAChainOfSpreads`, and its two older properties, which cover both kinds of bound.
 `LargeHedgeTest.floodOfClosesIsNeverRefusedForItsEstimates`.
 
+The audit's `CloseFunding` required a large account's close to freeze exactly the bound or the need. With the cap, it accepts any amount between them.
+
 **Script.** The tester's `full_size/close_bound_explodes` passes.
 
 **Wrong guess.** The first threshold compared a loss with its own spread's margin, and so gave up on harmless 1:1 chains between products of unequal margin.

@@ -355,7 +355,9 @@ final class Admission {
         }
         return account.holdsBothSides()
                 || orders.streamOrders(account)
-                        .anyMatch(order -> order.epoch != epoch && (order.isOpening || order.firstPending != null));
+                        .anyMatch(order -> order.epoch != epoch
+                                && order.isBuy != (account.longLots > 0)
+                                && (order.isOpening || order.firstPending != null));
     }
 
     /** Sets the request's freeze price and secured loss, and returns the cents that each lot freezes. */

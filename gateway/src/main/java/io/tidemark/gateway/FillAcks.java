@@ -44,8 +44,9 @@ final class FillAcks {
      */
     void acknowledgeFill(
             AccountState account, Order order, OrderFilledDecoder fill, boolean heldBothSides, long requestedCents) {
-        long lots = order.isOpening ? fill.quantity() : -fill.quantity();
-        account.unsentFrozen += fill.frozenAmount();
+        // A fill that is not awaited can still make the unsent ones matter.
+        long lots = !isAwaited(fill) ? 0 : order.isOpening ? fill.quantity() : -fill.quantity();
+        account.unsentFrozen += isAwaited(fill) ? fill.frozenAmount() : 0;
         if (!heldBothSides && !account.holdsBothSides()) {
             unsentLots.addChange(account.index, order.contract, order.isLongSide(), lots);
             return;
@@ -60,7 +61,7 @@ final class FillAcks {
         sendLots(account, order.contract, order.isLongSide(), lots);
     }
 
-    /** Announces the return of {@code cents} that the lots of {@code fill} had secured. */
+    /** Announces {@code cents} that secured the loss of {@code fill}, as a freeze or as released margin. */
     void sendLossReturn(AccountState account, Order order, OrderFilledDecoder fill, long cents) {
         lossReturn
                 .getEncoder()

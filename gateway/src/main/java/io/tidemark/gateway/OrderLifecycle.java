@@ -1,6 +1,8 @@
 package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
@@ -217,8 +219,10 @@ final class OrderLifecycle {
         if (order.canExceedMargin) {
             positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
         }
-        if (order.securesLoss) {
-            returnSecuredLoss(order, account, fill);
+        long lossCents =
+                Math.max(order.securesLoss ? returnSecuredLoss(order, account) : 0, computeClosingLoss(order, fill));
+        if (lossCents > 0 && FillAcks.isAwaited(fill)) {
+            fillAcks.sendLossReturn(account, order, fill, lossCents);
         }
         releaseExcess(order, account);
         if (!order.isOpening) {
@@ -229,9 +233,7 @@ final class OrderLifecycle {
         boolean isAckAwaited = FillAcks.isAwaited(fill);
         long requestedCents =
                 reserves.onFilled(account, order, lots, fill.price(), isAckAwaited && order.epoch == holder.getEpoch());
-        if (isAckAwaited) {
-            fillAcks.acknowledgeFill(account, order, fill, heldBothSides, requestedCents);
-        }
+        fillAcks.acknowledgeFill(account, order, fill, heldBothSides, requestedCents);
         if (order.getOpenQuantity() == 0) {
             releaseAll(order, account);
             endOrder(order, account);
@@ -278,13 +280,21 @@ final class OrderLifecycle {
     }
 
     /** The ledger records the loss of a fill out of its pool, so no order may reuse what the filled lots had frozen. */
-    private void returnSecuredLoss(Order order, AccountState account, OrderFilledDecoder fill) {
+    private long returnSecuredLoss(Order order, AccountState account) {
         long cents = order.frozen - exposure.computeFigures(order).getCents();
         addFrozen(order, account, -cents);
         holder.returnCredit(account.member.getFundsSlice(), cents, order.epoch);
-        if (cents > 0 && FillAcks.isAwaited(fill)) {
-            fillAcks.sendLossReturn(account, order, fill, cents);
-        }
+        return cents;
+    }
+
+    /** Returns the loss of a closing fill if the margin that it releases may have secured some of that, and otherwise 0. */
+    private long computeClosingLoss(Order order, OrderFilledDecoder fill) {
+        long lotLoss = order.isOpening ? 0 : contracts.computeLoss(order.contract, order.isBuy, fill.price());
+        return OffMarketLoss.computeClosingExcess(
+                                lotLoss, contracts.getPortfolio().getLotMargin(order.contract))
+                        == 0
+                ? 0
+                : CloseReserves.capCents(MarginMath.multiplySaturated(fill.quantity(), lotLoss));
     }
 
     /** Returns the released cents, with those of the account's close reserve. */

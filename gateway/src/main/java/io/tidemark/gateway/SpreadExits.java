@@ -148,9 +148,14 @@ final class SpreadExits {
     /** Ends the account's exit if the other leg has followed, or the step was cancelled. */
     void reviewExit(AccountState account, long deficit) {
         Exit exit = getOrCreateExit(account);
-        long unfundedCents = computeUnfundedIncrease(account, exit, deficit);
-        if (unfundedCents <= 0) {
-            permits.setStepLoss(account.member.index, exit.lossCents + unfundedCents);
+        long rise = computeRise(account, exit);
+        if (rise < 0) {
+            // The member can spend what the requirement has fallen by, so that funds no later step.
+            exit.lossCents = Math.max(0, exit.lossCents + rise);
+            exit.baseline.copyAccount(positions.getHeldLots(), account.index, BASELINE_ACCOUNT);
+        }
+        if (rise <= 0 && deficit <= 0) {
+            permits.setStepLoss(account.member.index, exit.lossCents);
             exitsByAccount.remove(account.index);
             setExiting(account, false);
         }
@@ -249,9 +254,12 @@ final class SpreadExits {
 
     /** Returns how far the requirement has risen since the baseline, plus what the live closes can add unfunded. */
     private long computeUnfundedIncrease(AccountState account, Exit exit, long deficit) {
+        return Math.max(0, computeRise(account, exit)) + deficit;
+    }
+
+    private long computeRise(AccountState account, Exit exit) {
         return computeRequirement(positions.getHeldLots(), account.index)
-                - computeRequirement(exit.baseline, BASELINE_ACCOUNT)
-                + deficit;
+                - computeRequirement(exit.baseline, BASELINE_ACCOUNT);
     }
 
     private long computeRequirement(PositionStore store, int account) {

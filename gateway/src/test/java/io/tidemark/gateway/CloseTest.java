@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,21 @@ class CloseTest extends GatewayFixture {
 
         expectEvents("accepted 2 x10 0.00");
         assertThat(gateway.isReady()).isFalse();
+    }
+
+    @Test
+    void fillOfAnEarlierReleaseThatAddsTheOtherSideSendsTheUnsentAcknowledgements() {
+        int versionOffset = 6;
+        placeOrder(HOLDING_ACCOUNT, 1, Side.SELL, 1, 100);
+        placeOrder(HOLDING_ACCOUNT, 2, Side.BUY, 1, 100);
+        runEngine();
+        fillOrder(2, 1, 100);
+
+        executeFill(getEngineOrder(1), 1, getEngineOrder(1).price);
+        engineReports.forEach(report -> report[versionOffset] = 3);
+        deliverEngineReports();
+
+        assertThat(peers.listTemplateIdsInFlight()).contains(FillAckDecoder.TEMPLATE_ID);
     }
 
     @Test

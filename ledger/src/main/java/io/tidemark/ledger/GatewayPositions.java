@@ -38,7 +38,7 @@ final class GatewayPositions {
         int reportEpoch;
         int ackEpoch;
 
-        /** Whether the latest acknowledgement has further parts. */
+        /** Whether the gateway's positions are unknown until its next complete acknowledgement. */
         boolean isIncomplete;
 
         /** The close reserve that {@link #ackEpoch} has requested, and that is not granted yet. */
@@ -79,9 +79,12 @@ final class GatewayPositions {
 
     /** {@code report} is of an account whose member this shard owns. */
     void onReport(FillReportDecoder report) {
+        Difference difference = markDirty(report.account());
         // A gateway acknowledges no fill that an engine of release 0.3.0 or earlier has reported.
         if (report.actingVersion() >= 4) {
-            Difference difference = markDirty(report.account());
+            // The reserves of an earlier epoch are reclaimed, so positions that lack its last fills are no lower bound.
+            difference.isIncomplete |= report.epoch() > Math.max(difference.reportEpoch, difference.ackEpoch)
+                    && !lotDifferences.isEmpty(report.account());
             difference.frozenCents += report.frozenAmount();
             difference.reportEpoch = Math.max(difference.reportEpoch, report.epoch());
             lotDifferences.addChange(
@@ -186,8 +189,7 @@ final class GatewayPositions {
         }
         long shardCents = members.getAccountRequirement(member, account);
         long cents = member.valuation.computeGrossMargin(positions, account) - shardCents;
-        // Acknowledgements of an earlier epoch are no lower bound, because its reserves are reclaimed.
-        if (!difference.isIncomplete && difference.ackEpoch >= difference.reportEpoch) {
+        if (!difference.isIncomplete) {
             scratchPositions.copyAccount(positions, account, SCRATCH_ACCOUNT);
             lotDifferences.visitChanges(account, scratchUpdater);
             long gatewayCents = member.valuation.computeRequirement(scratchPositions, SCRATCH_ACCOUNT);

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every lot margin is 100.00. Each product has two contracts, and a spread of 70% with the next product. */
 class CloseCalculatorTest {
@@ -70,6 +71,28 @@ class CloseCalculatorTest {
         addClose(0, LONG, 10);
         assertThat(computeSecuredLoss(10, "99")).isZero();
         assertThat(computeSecuredLoss(10, "90")).isEqualTo(90_00);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B118: the search ends with a bound above 0 where the requirement is constant",
+            withExceptions = AssertionError.class)
+    void largeCloseThatLeavesTheRequirementConstantNeedsNothing() {
+        ReferenceDataBuilder builder = ReferenceData.builder();
+        for (String name : List.of("X", "Y")) {
+            builder.addProduct(name, "0.1", "0", 1_000_000, 1_000_000)
+                    .addContract(name, name, 0, "10", "1", "100", "80", "120", "0", 1);
+        }
+        ReferenceData data = builder.addSpread("X", 1, "Y", 1, "0.5")
+                .addMember("M", "0")
+                .addAccount("A", "M", 0, "")
+                .build();
+        held.addLots(0, 0, LONG, 5_000);
+        held.addLots(0, 1, SHORT, 5_000);
+        closing.addLots(0, 0, LONG, 5_000);
+
+        assertThat(new CloseCalculator(data, new PortfolioCalculator(data)).computeIncrease(held, closing, 0))
+                .isZero();
     }
 
     @Test

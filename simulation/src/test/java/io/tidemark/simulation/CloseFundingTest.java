@@ -63,6 +63,36 @@ class CloseFundingTest {
         }
 
         @Test
+        void earlierFenceWithholdsNoMoreThanAFillCanFree() {
+            exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+            runForMs(12_000);
+            healFaults();
+            runForMs(3_000);
+            assertSucceeds(createBuy(0, 1, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+            assertResponse(createCounterOrder(X1, Side.SELL, 1, "100"), Reason.NONE);
+            runForMs(100);
+
+            assertResponse(createBuy(1, 40, "100"), Reason.NONE);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "B114: a filled close's reserve counts twice in a shortfall while its gateway lacks the fill",
+                withExceptions = AssertionError.class)
+        void fillThatTheGatewayLacksCausesNoShortfall() {
+            var order = createOrder(0, X2, Side.BUY, Effect.OPEN, 10, "100");
+            assertSucceeds(order, createClose(X1, Side.SELL, 40, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+
+            exchange.executeRequest(createCounterOrder(X1, Side.BUY, 40, "100"));
+            runForMs(500);
+            healFaults();
+
+            assertThat(describeEvents(order)).containsExactly("accepted 10");
+        }
+
+        @Test
         void higherMarkRaisesTheReserve() {
             assertSucceeds(createClose(X1, Side.SELL, 20, "150"), createMark("140"));
             runForMs(1_000);
@@ -188,6 +218,48 @@ class CloseFundingTest {
         }
 
         @Test
+        void fencedOrderOnTheSameSideBlocksNoClose() {
+            assertSucceeds(createOrder(0, X2, Side.BUY, Effect.OPEN, 1, "99"));
+            exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            runForMs(12_000);
+            exchange.getCluster().healFaults();
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            runForMs(3_000);
+
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
+        }
+
+        @Test
+        void releasedMarginThatPaysALossIsNotLentBeforeTheShardHasTheFill() {
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 50, "90"), createCounterOrder(X2, Side.BUY, 200, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), getMemberShardGroup());
+            assertResponse(createClose(X1, Side.SELL, 50, "90"), Reason.NONE);
+            runForMs(20);
+
+            for (int attempt = 0; attempt < 5; attempt++) {
+                exchange.executeRequest(createOrder(0, X2, Side.SELL, Effect.OPEN, 20, "100"));
+                runForMs(20);
+            }
+            healFaults();
+
+            assertThat(exchange.getLedgerFunds(MEMBER).requirement()).isLessThanOrEqualTo(5_000_00);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "B113: a revocation leaves the loss of an exempt close unfunded",
+                withExceptions = AssertionError.class)
+        void revocationEndsACloseWhoseLossIsNotFunded() {
+            var close = createClose(X1, Side.SELL, 50, "50");
+            assertSucceeds(createCommand(new Command.SetCloseExemption("M0", true)), close);
+
+            assertSucceeds(createCommand(new Command.SetCloseExemption("M0", false)));
+
+            assertThat(describeEvents(close)).containsExactly("accepted 50", "cancelled 50 insufficient_funds");
+        }
+
+        @Test
         void protectedCloseNamesAnUnreachableShardAsTheCause() {
             var close = createClose(X1, Side.SELL, 12, "50");
             exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
@@ -214,7 +286,7 @@ class CloseFundingTest {
 
         @Test
         @ExpectedToFail(
-                value = "The margin that a close releases secures its loss and also funds a later close",
+                value = "B111: the margin that a close releases secures its loss and also funds a later close",
                 withExceptions = AssertionError.class)
         void releasedMarginThatSecuresALossFundsNoLaterClose() {
             assertSucceeds(createClose(X1, Side.SELL, 50, "90"));
@@ -259,6 +331,16 @@ class CloseFundingTest {
 
             assertThat(reduction.getReason()).isEqualTo(Reason.NONE);
             assertThat(enlargement.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        }
+
+        @Test
+        void marginThatTheMemberHasWithdrawnFundsNoFurtherStep() {
+            assertWithdrawable("4900");
+            assertSucceeds(createClose(X1, Side.BUY, 5, "100"));
+            assertSucceeds(createCounterOrder(Y, Side.BUY, 1, "100"), createClose(Y, Side.SELL, 1, "100"));
+            exchange.executeRequest(createWithdrawal("9500"));
+
+            assertResponse(createClose(X1, Side.SELL, 51, "101"), Reason.INSUFFICIENT_FUNDS);
         }
 
         @Test

@@ -124,6 +124,16 @@ final class CloseReserveModel {
     void resizeReserve(int account, long availableCents) {
         long deficit = computeDeficit(account);
         Exit exit = exitsByAccount.get(account);
+        if (exit != null && computeFall(account, exit) > 0) {
+            exit = new Exit(
+                    copyPositions(account),
+                    Math.max(0, exit.lossCents() - computeFall(account, exit)),
+                    exit.singleLotCents(),
+                    exit.isLastStepLong(),
+                    exit.stepContract(),
+                    exit.isStepLong());
+            exitsByAccount.put(account, exit);
+        }
         if (exit != null && computeRise(account, exit) + Math.max(0, deficit) <= 0) {
             finishedStepLosses[data.getAccountMember(account)] =
                     Math.max(0, exit.lossCents() + computeRise(account, exit) + Math.max(0, deficit));
@@ -143,8 +153,12 @@ final class CloseReserveModel {
     }
 
     private long computeRise(int account, Exit exit) {
-        return portfolio.computeRequirement(positions, account)
-                - portfolio.computeRequirement(exit.baseline(), account);
+        return Math.max(0, -computeFall(account, exit));
+    }
+
+    private long computeFall(int account, Exit exit) {
+        return portfolio.computeRequirement(exit.baseline(), account)
+                - portfolio.computeRequirement(positions, account);
     }
 
     private PositionStore copyPositions(int account) {

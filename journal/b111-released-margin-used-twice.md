@@ -1,6 +1,6 @@
-# The margin that a close releases can be used twice
+# B111: the margin that a close releases can be used twice
 
-**Found by** a developer, a model, by reading. **Open.**
+**Found by** a tester, a model, in plain use, and by a developer, also a model, by reading. **Open.**
 
 **Symptom.** An account is long 100 lots and short 50, with a requirement and an equity of 5,000. It rests a sell of 50 at a loss of 5,000, which the released margin secures. A second sell of 50
 then passes for nothing, since both together leave the requirement at 5,000. If both fill, the equity is 0. A hedge that opens behind the first close has the same effect.
