@@ -142,6 +142,7 @@
   <sbe:message name="SessionOpened" id="15">
     <field name="nextRequestId" id="1" type="int64" description="The client's first request that is not applied"/>
     <field name="nextPosition" id="2" type="int64" description="Where the events of this session start"/>
+    <field name="evictionCount" id="3" type="int64" sinceVersion="4" description="How often the group has evicted clients"/>
   </sbe:message>
 
   <!-- Followed in its frame by zero or more AccountEvents: those of the logged-on members, or all of the gateway for
@@ -283,10 +284,11 @@
     <field name="member" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- In a gateway's log only: a session with cancel on disconnect has ended. -->
+  <!-- In a gateway's log only: a trading session has ended, or one without cancel on disconnect replaces it. -->
   <sbe:message name="ClientDisconnected" id="62">
     <field name="clientId" id="1" type="int64"/>
     <field name="member" id="2" type="int32"/>
+    <field name="hasSession" id="3" type="Flag" sinceVersion="4"/>
   </sbe:message>
 
   <!-- In a gateway's log only: a FIX message of an authenticated connection. -->

@@ -92,6 +92,42 @@ class MemberClientTest {
         assertThat(events).extracting(OrderEvent::sequence).containsExactly(1L, 2L);
     }
 
+    /** The group cannot tell a client that it has evicted from one whose first request was lost. */
+    @Test
+    void firstRequestIsNotRepeatedAfterAnEviction() throws Exception {
+        connectClient(group.createConfig());
+        var response = placeAndExpectOrder(1);
+        leader.close();
+        ScriptedNode successor = group.secondLeader;
+        successor.becomeLeader(2);
+        successor.skipToFrame(OpenSessionDecoder.TEMPLATE_ID);
+
+        successor.sendMessage(
+                new SessionOpenedEncoder(),
+                opened -> opened.nextRequestId(clientId).evictionCount(1));
+
+        assertThatThrownBy(response::join)
+                .hasCauseInstanceOf(OutcomeUnknownException.class)
+                .hasStackTraceContaining("may have evicted");
+    }
+
+    @Test
+    void evictionBeforeTheFirstRequestDoesNotCloseTheClient() throws Exception {
+        connectClient(group.createConfig());
+        leader.close();
+        ScriptedNode successor = group.secondLeader;
+        successor.becomeLeader(2);
+        successor.skipToFrame(OpenSessionDecoder.TEMPLATE_ID);
+        successor.sendMessage(
+                new SessionOpenedEncoder(),
+                opened -> opened.nextRequestId(clientId).evictionCount(1));
+
+        var unused = client.placeOrder(Order.createMarket("A1", 1, "ESZ", Side.BUY, 1));
+
+        assertThat(listOrderIds(successor.skipToFrame(RequestBatchDecoder.TEMPLATE_ID)))
+                .containsExactly(1L);
+    }
+
     @ParameterizedTest(name = "the lost leader had received the order: {0}")
     @ValueSource(booleans = {true, false})
     void orderThatNoGatewayHasAppliedIsNotSentAfterCancelAtEngines(boolean wasSent) throws Exception {

@@ -227,6 +227,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         return requests.findResult(clientId, requestId);
     }
 
+    public long getClientEvictionCount() {
+        return requests.getClientEvictionCount();
+    }
+
     @Override
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         nowNs = logTimeNs;

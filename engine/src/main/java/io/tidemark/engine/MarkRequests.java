@@ -58,6 +58,10 @@ final class MarkRequests {
         return deduplicator.findResult(clientId, requestId);
     }
 
+    long getClientEvictionCount() {
+        return deduplicator.getEvictionCount();
+    }
+
     /** Applies a {@code LoggedActor} or a {@code RequestBatch}. */
     void onCommand(DirectBuffer buffer, int offset, int length) {
         if (Messages.getTemplateId(buffer, offset) == LoggedActorDecoder.TEMPLATE_ID) {

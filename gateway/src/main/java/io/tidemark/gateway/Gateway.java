@@ -278,6 +278,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return deduplicator.getNextRequestId(clientId);
     }
 
+    public long getClientEvictionCount() {
+        return deduplicator.getEvictionCount();
+    }
+
     /** Returns whether {@code clientId} is unused or belongs to {@code member}. */
     public boolean canUseClientId(long clientId, int member) {
         return deduplicator.canUseClientId(clientId, member);
@@ -314,6 +318,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         shedder.onLeaderChange();
         forwarder.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);
+        deduplicator.endSessions();
         fixAcceptor.onLeaderChange();
     }
 
@@ -507,6 +512,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private void onClientDisconnected(ClientDisconnectedDecoder command) {
         if (canUseClientId(command.clientId(), command.member())) {
             cancelOnDisconnect.onDisconnected(command.clientId());
+            deduplicator.setHasSession(command.clientId(), command.hasSession() == Flag.TRUE);
         }
     }
 

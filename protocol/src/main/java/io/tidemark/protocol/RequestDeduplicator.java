@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -21,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Replicated state that applies each request of a {@code RequestBatch} once, however often the client sends it.
  *
  * <p>A {@code clientId} belongs to the member that used it first. The table is bounded: when it is full, the member with
- * the most clients loses its least recently active half, so no member can evict one that has fewer. A later batch of an
- * evicted client does not start at its {@code clientId} and is dropped, so its outcome stays unknown to that client.
+ * the most clients without a session loses the least recently active half of those, so no member can evict one that has fewer. A
+ * later batch of an evicted client is dropped, unless it starts at the {@code clientId}. A client therefore repeats its first batch
+ * only while {@link #getEvictionCount} is unchanged.
  */
 public final class RequestDeduplicator {
     public static final int MAX_CLIENT_COUNT = 16_384;
@@ -38,6 +40,7 @@ public final class RequestDeduplicator {
         final int member;
         long nextRequestId;
         long lastUseNumber;
+        boolean hasSession;
 
         Client(long clientId, int member, long nextRequestId, long lastUseNumber) {
             this.clientId = clientId;
@@ -54,6 +57,7 @@ public final class RequestDeduplicator {
 
     private final RecentResults results = new RecentResults();
     private long useCount;
+    private long evictionCount;
 
     /** Applies a well-formed batch, unless it leaves a gap in the request ids or has another member's client id. */
     public void applyBatch(DirectBuffer buffer, int offset, int length, RequestHandler handler) {
@@ -102,31 +106,53 @@ public final class RequestDeduplicator {
         return client == null || client.member == member;
     }
 
-    /** Records a use of {@code clientId} by {@code member}, or returns false if it belongs to another member. */
+    /** Records a use of {@code clientId} in a session of {@code member}, or returns false if it belongs to another member. */
     public boolean claimClientId(long clientId, int member) {
         Client client = getOrAddClient(clientId, member);
         if (client.member != member) {
             return false;
         }
-        client.lastUseNumber = ++useCount;
+        recordUse(client, /* hasSession= */ true);
         return true;
+    }
+
+    /** Notes the start or the end of a session. Does nothing for an unknown client. */
+    public void setHasSession(long clientId, boolean hasSession) {
+        Client client = clients.get(KeyedHash.mixValue(clientId));
+        if (client != null) {
+            recordUse(client, hasSession);
+        }
+    }
+
+    /** Ends all sessions, as a change of leader does. Their clients become the most recently active. */
+    public void endSessions() {
+        listClientsByActivity(client -> client.hasSession)
+                .forEach(client -> recordUse(client, /* hasSession= */ false));
+    }
+
+    public long getEvictionCount() {
+        return evictionCount;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(useCount);
-        Snapshots.writeEach(output, listClientsByActivity(), client -> {
+        output.writeLong(evictionCount);
+        Snapshots.writeEach(output, listClientsByActivity(client -> true), client -> {
             output.writeLong(client.clientId);
             output.writeInt(client.member);
             output.writeLong(client.nextRequestId);
             output.writeLong(client.lastUseNumber);
+            output.writeBoolean(client.hasSession);
         });
         results.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
         useCount = input.readLong();
+        evictionCount = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         Snapshots.readEach(input, () -> {
             Client client = new Client(input.readLong(), input.readInt(), input.readLong(), input.readLong());
+            client.hasSession = Snapshots.getVersion(input) >= 4 && input.readBoolean();
             clients.put(KeyedHash.mixValue(client.clientId), client);
         });
         if (Snapshots.getVersion(input) >= 4) {
@@ -146,15 +172,26 @@ public final class RequestDeduplicator {
         return client;
     }
 
+    private void recordUse(Client client, boolean hasSession) {
+        client.lastUseNumber = ++useCount;
+        client.hasSession = hasSession;
+    }
+
+    /** An engine does not log the end of a session, so all of its clients may seem to have one. */
     private void evictClientsOfLargestMember() {
-        Map<Integer, List<Client>> clientsByMember = listClientsByActivity().stream()
-                .collect(Collectors.groupingBy(client -> client.member, LinkedHashMap::new, Collectors.toList()));
+        evictionCount++;
+        boolean hasIdleClient = clients.values().stream().anyMatch(client -> !client.hasSession);
+        Map<Integer, List<Client>> clientsByMember =
+                listClientsByActivity(client -> !hasIdleClient || !client.hasSession).stream()
+                        .collect(Collectors.groupingBy(
+                                client -> client.member, LinkedHashMap::new, Collectors.toList()));
         List<Client> largest = Collections.max(clientsByMember.values(), Comparator.comparingInt(List::size));
         largest.subList(0, (largest.size() + 1) / 2).forEach(idle -> clients.remove(KeyedHash.mixValue(idle.clientId)));
     }
 
-    private List<Client> listClientsByActivity() {
+    private List<Client> listClientsByActivity(Predicate<Client> filter) {
         return clients.values().stream()
+                .filter(filter)
                 .sorted(Comparator.comparingLong(client -> client.lastUseNumber))
                 .toList();
     }

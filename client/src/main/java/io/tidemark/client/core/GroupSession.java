@@ -205,6 +205,7 @@ final class GroupSession implements LeaderTracker.Listener {
             throw new IOException("the node is a deposed leader that lacks requests which its successor has applied");
         }
         state = State.OPEN;
+        requests.checkEvictionCount(opened.nextRequestId(), opened.evictionCount());
         requests.rewindTo(opened.nextRequestId());
         if (isGateway) {
             advancePosition(eventPosition == SessionProtocol.LATEST_POSITION ? opened.nextPosition() : eventPosition);

@@ -42,6 +42,9 @@ final class RequestQueue {
     /** The requests below it have been written to some connection. */
     private long writtenEndId;
 
+    /** Of the session to which the first request was written. */
+    private long initialEvictionCount;
+
     /**
      * The next id that the session's leader accepts without a gap. A request from here on is sent even if it is already
      * answered, which happens when the previous connection delivers it after this session has opened.
@@ -146,6 +149,16 @@ final class RequestQueue {
             headId++;
         }
         return true;
+    }
+
+    /** Refuses a new session that expects the first request, if the group may have applied that request and then evicted this client. */
+    void checkEvictionCount(long nextRequestId, long evictionCount) {
+        if (writtenEndId <= clientId) {
+            initialEvictionCount = evictionCount;
+        } else if (nextRequestId == clientId && evictionCount > initialEvictionCount) {
+            throw new IllegalStateException("the group may have evicted client " + clientId
+                    + " after applying its first requests, so they are not sent again; connect a new client");
+        }
     }
 
     /** Schedules every unanswered request for a new session, whose leader expects {@code nextRequestId}. */

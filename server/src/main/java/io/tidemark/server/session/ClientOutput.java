@@ -58,10 +58,11 @@ public final class ClientOutput implements FrameSink {
         sendReply(new UnsafeBuffer(frame), 0, frame.length);
     }
 
-    void sendSessionOpened(long nextRequestId, long nextPosition) {
+    void sendSessionOpened(long nextRequestId, long nextPosition, long evictionCount) {
         sendReply(beginReply(new SessionOpenedEncoder())
                 .nextRequestId(nextRequestId)
-                .nextPosition(nextPosition));
+                .nextPosition(nextPosition)
+                .evictionCount(evictionCount));
     }
 
     public void sendQueuedReplies() {

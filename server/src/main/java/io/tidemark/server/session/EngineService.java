@@ -53,7 +53,9 @@ final class EngineService extends RoleService {
     public Session openSession(Client client) {
         MarkSession session = new MarkSession(client);
 
-        client.output().sendSessionOpened(session.getNextRequestId(), 0);
+        client.output()
+                .sendSessionOpened(
+                        session.getNextRequestId(), 0, replica.getStateMachine().getClientEvictionCount());
         return session;
     }
 

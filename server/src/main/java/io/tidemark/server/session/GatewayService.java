@@ -185,12 +185,12 @@ public final class GatewayService extends RoleService {
         submitDeferredCommands();
     }
 
-    void reportDisconnected(long clientId, int member) {
+    void reportDisconnected(long clientId, int member, boolean hasSession) {
         deferredCommands.put(
                 clientId,
                 Messages.encode(
                         new ClientDisconnectedEncoder(),
-                        command -> command.clientId(clientId).member(member)));
+                        command -> command.clientId(clientId).member(member).hasSession(Messages.toFlag(hasSession))));
         submitDeferredCommands();
     }
 

@@ -35,12 +35,16 @@ final class GatewaySession implements Session {
                         PreviousEventSink.adaptSink(
                                 client.output(), client.options().schemaVersion()),
                         latencyRecorder);
-        client.output().sendSessionOpened(intake.getFirstUnsubmittedId(), position);
+        client.output()
+                .sendSessionOpened(
+                        intake.getFirstUnsubmittedId(),
+                        position,
+                        service.getGateway().getClientEvictionCount());
         if (cancelsOnDisconnect()) {
             service.reportConnected(clientId, client.identity().primaryMember());
         } else if (canTrade()) {
             // Ends an earlier session of this clientId that had the option.
-            service.reportDisconnected(clientId, client.identity().primaryMember());
+            service.reportDisconnected(clientId, client.identity().primaryMember(), /* hasSession= */ true);
         }
     }
 
@@ -79,9 +83,9 @@ final class GatewaySession implements Session {
     public void close(boolean isDisconnect) {
         intake.close();
         events.close();
-        if (isDisconnect && cancelsOnDisconnect()) {
+        if (isDisconnect && canTrade()) {
             service.reportDisconnected(
-                    client.options().clientId(), client.identity().primaryMember());
+                    client.options().clientId(), client.identity().primaryMember(), /* hasSession= */ false);
         }
     }
 

@@ -95,7 +95,7 @@ final class LedgerService extends RoleService {
     public Session openSession(Client client) {
         TransferSession session = new TransferSession(client);
         sessions.add(session);
-        client.output().sendSessionOpened(client.options().clientId(), 0);
+        client.output().sendSessionOpened(client.options().clientId(), 0, 0);
         return session;
     }
 
