@@ -231,22 +231,6 @@ class CloseFundingTest {
         }
 
         @Test
-        void releasedMarginThatPaysALossIsNotLentBeforeTheShardHasTheFill() {
-            assertSucceeds(createCounterOrder(X1, Side.BUY, 50, "90"), createCounterOrder(X2, Side.BUY, 200, "100"));
-            exchange.getCluster().blockGroupLink(getEngineGroup(0), getMemberShardGroup());
-            assertResponse(createClose(X1, Side.SELL, 50, "90"), Reason.NONE);
-            runForMs(20);
-
-            for (int attempt = 0; attempt < 5; attempt++) {
-                exchange.executeRequest(createOrder(0, X2, Side.SELL, Effect.OPEN, 20, "100"));
-                runForMs(20);
-            }
-            healFaults();
-
-            assertThat(exchange.getLedgerFunds(MEMBER).requirement()).isLessThanOrEqualTo(5_000_00);
-        }
-
-        @Test
         @ExpectedToFail(
                 value = "B113: a revocation leaves the loss of an exempt close unfunded",
                 withExceptions = AssertionError.class)
@@ -296,6 +280,48 @@ class CloseFundingTest {
     }
 
     @Nested
+    class UnrelatedShortPosition extends HedgedAccountTest {
+        UnrelatedShortPosition() {
+            super("20000", positions -> positions.add(0, X1, 50, 0).add(0, Y, 0, 1));
+        }
+
+        @Test
+        void releasedMarginThatPaysALossIsNotLentBeforeTheShardHasTheFill() {
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 50, "90"), createCounterOrder(X2, Side.BUY, 200, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), getMemberShardGroup());
+            assertResponse(createClose(X1, Side.SELL, 50, "90"), Reason.NONE);
+            runForMs(20);
+
+            for (int attempt = 0; attempt < 5; attempt++) {
+                exchange.executeRequest(createOrder(0, X2, Side.SELL, Effect.OPEN, 20, "100"));
+                runForMs(20);
+            }
+            healFaults();
+
+            assertThat(exchange.getLedgerFunds(MEMBER).requirement()).isLessThanOrEqualTo(15_000_00);
+        }
+    }
+
+    @Nested
+    class HedgeAndUnrelatedLots extends HedgedAccountTest {
+        HedgeAndUnrelatedLots() {
+            super("1000000", positions -> positions.add(0, X1, 100, 100).add(0, Y, 100, 0));
+        }
+
+        @Test
+        void marginThatTheMemberHasWithdrawnFundsNoFurtherStep() {
+            // A lot of Y then needs 100.
+            assertSucceeds(createCommand(new Command.SetMarginRate("Q", 10)));
+            assertWithdrawable("990000");
+            assertSucceeds(createClose(X1, Side.SELL, 10, "101"));
+            assertSucceeds(createCounterOrder(Y, Side.BUY, 9, "100"), createClose(Y, Side.SELL, 9, "100"));
+            assertSucceeds(createWithdrawal("900"));
+
+            assertResponse(createClose(X1, Side.BUY, 19, "99"), Reason.INSUFFICIENT_FUNDS);
+        }
+    }
+
+    @Nested
     class TwoAccounts extends HedgedAccountTest {
         TwoAccounts() {
             super("0", positions -> positions.add(0, X1, 1, 1).add(1, X1, 100, 100));
@@ -331,16 +357,6 @@ class CloseFundingTest {
 
             assertThat(reduction.getReason()).isEqualTo(Reason.NONE);
             assertThat(enlargement.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
-        }
-
-        @Test
-        void marginThatTheMemberHasWithdrawnFundsNoFurtherStep() {
-            assertWithdrawable("4900");
-            assertSucceeds(createClose(X1, Side.BUY, 5, "100"));
-            assertSucceeds(createCounterOrder(Y, Side.BUY, 1, "100"), createClose(Y, Side.SELL, 1, "100"));
-            exchange.executeRequest(createWithdrawal("9500"));
-
-            assertResponse(createClose(X1, Side.SELL, 51, "101"), Reason.INSUFFICIENT_FUNDS);
         }
 
         @Test
