@@ -215,7 +215,10 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
 
     private Router createRouter(ClientRegistry clients) {
         LoopCaller caller = new LoopCaller(agent);
-        Router router = new Router(token -> caller.awaitOnLoop(() -> authenticateBearer(token)));
+        Router router = new Router(
+                token -> caller.awaitOnLoop(() -> authenticateBearer(token)),
+                token -> caller.readOnLoop(() -> Optional.ofNullable(authenticator.authenticateToken(token)))
+                        .or(() -> caller.awaitOnLoop(() -> authenticateBearer(token))));
         new MonitoringRoutes(
                         agent,
                         service,

@@ -31,7 +31,7 @@ public final class MemoryBudget {
     private static final long MIN_INPUT_BYTES = 32 * MIB;
 
     /** The share of the spare heap that connections get besides {@link #MIN_INPUT_BYTES}. */
-    private static final double INPUT_SHARE = 1.0 / 6;
+    private static final double INPUT_SHARE = 1.0 / 4;
 
     /** The rest of the spare heap is for connections, new positions, waiting requests, snapshots being loaded and garbage. */
     private static final double ORDER_SHARE = 2.0 / 3;

@@ -20,7 +20,7 @@ public final class CancelRoutes {
     private CancelRoutes() {}
 
     static void addRoutes(ApiRouter api) {
-        api.addUrgentChange("POST", "/members/{member}/cancel-all", Access.AUTHENTICATED, CancelRoutes::cancelAll);
+        api.addUrgentChange("POST", "/members/{member}/cancel-all", Access.FORWARDED, CancelRoutes::cancelAll);
     }
 
     private static Response cancelAll(ApiCall call) throws IOException {

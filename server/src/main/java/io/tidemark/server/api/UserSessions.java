@@ -96,11 +96,13 @@ public final class UserSessions implements AutoCloseable {
             usagesByToken.put(token, usage);
         }
         usage.requestCount++;
+        usage.reservation.setIdle(false);
         return usage;
     }
 
     private synchronized void releaseSession(Usage usage) {
         usage.requestCount--;
+        usage.reservation.setIdle(usage.requestCount == 0);
         usage.releaseTimeNs = System.nanoTime();
         closeIdleSessions(MAX_IDLE_SESSION_COUNT);
         scheduleExpiry();

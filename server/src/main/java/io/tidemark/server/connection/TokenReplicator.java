@@ -95,12 +95,15 @@ final class TokenReplicator {
     }
 
     /**
-     * Returns whether a command has replaced this token of the file. A hash that the registry does not know may be that of a
-     * command which this replica has not applied yet.
+     * Returns whether a command has replaced this token of the file. Only shard 0 can tell, and only of a hash that it knows:
+     * any other may be that of a command which this replica has not applied yet.
      */
     private boolean isReplaced(String tokenHash) {
         Principal user = credentials.findUser(tokenHash);
-        if (user == null || user.role() != UserRole.MEMBER || !getRegistry().isKnown(tokenHash)) {
+        if (!service.isAuthority()
+                || user == null
+                || user.role() != UserRole.MEMBER
+                || !getRegistry().isKnown(tokenHash)) {
             return false;
         }
         String currentHash = service.getView().findTokenHash(user.name());

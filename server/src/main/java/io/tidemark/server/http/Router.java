@@ -40,8 +40,18 @@ public final class Router {
     private final List<Route> routes = new ArrayList<>();
     private final Function<String, Optional<Principal>> authenticator;
 
+    private final Function<String, Optional<Principal>> forwardingAuthenticator;
+
     /** {@code authenticator} returns the holder of a token. */
     public Router(Function<String, Optional<Principal>> authenticator) {
+        this(authenticator, authenticator);
+    }
+
+    /** {@code forwardingAuthenticator} is for the routes with {@link Access#FORWARDED}. */
+    public Router(
+            Function<String, Optional<Principal>> authenticator,
+            Function<String, Optional<Principal>> forwardingAuthenticator) {
+        this.forwardingAuthenticator = forwardingAuthenticator;
         this.authenticator = authenticator;
     }
 
@@ -120,7 +130,7 @@ public final class Router {
         if (token == null) {
             throw new HttpException(HTTP_UNAUTHORIZED, "the header 'Authorization: Bearer TOKEN' is required");
         }
-        Principal principal = authenticator
+        Principal principal = (access == Access.FORWARDED ? forwardingAuthenticator : authenticator)
                 .apply(token)
                 .orElseThrow(() -> new HttpException(HTTP_UNAUTHORIZED, "the token is not valid for this cluster"));
         if (!access.allowsRole(principal.role())) {

@@ -1,6 +1,7 @@
 package io.tidemark.server.loop;
 
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.wire.UserRole;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,10 +24,13 @@ public final class InputBudget {
     /** The record buffers of a TLS connection, and the longest handshake message. */
     public static final int TLS_BYTES = 96 << 10;
 
-    private static final int UNAUTHENTICATED_DIVISOR = 5;
+    private static final int UNAUTHENTICATED_DIVISOR = 7;
 
     /** An evicted connection is closed by its own thread, so this part of a pool is kept for those that are still open. */
-    private static final int CLOSING_DIVISOR = 5;
+    private static final int CLOSING_DIVISOR = 8;
+
+    /** A member's logon displaces only a user that holds over this part of the pool, so that it drops no ordinary trading connection. */
+    private static final int LARGE_HOLDING_DIVISOR = 32;
 
     /** Up to this size a connection displaces another of its own user, so that a short request always finds room. */
     private static final int SMALL_CONNECTION_BYTES = 256 << 10;
@@ -85,6 +89,17 @@ public final class InputBudget {
             return user.equals(owner) || tryUpdate(authenticated, user, byteCount);
         }
 
+        /** An idle reservation is a cache, and is evicted before any other. */
+        public void setIdle(boolean isIdle) {
+            synchronized (InputBudget.this) {
+                if (isIdle && !isEvicted && byteCount > 0) {
+                    pool.idleReservations.add(this);
+                } else {
+                    pool.idleReservations.remove(this);
+                }
+            }
+        }
+
         /** Releases the bytes. The eviction handler does not run afterwards. */
         @Override
         public void close() {
@@ -122,6 +137,7 @@ public final class InputBudget {
         final long closingAllowanceBytes;
         final boolean evictsOldest;
         final Map<Object, Holding> holdingsByOwner = new LinkedHashMap<>();
+        final Set<Reservation> idleReservations = new LinkedHashSet<>();
         long reservedBytes;
         long evictedBytes;
 
@@ -138,10 +154,20 @@ public final class InputBudget {
                 return false;
             }
             while (reservedBytes - evictedBytes + growth > capacityBytes) {
+                if (!idleReservations.isEmpty()) {
+                    evictReservation(idleReservations.iterator().next());
+                    continue;
+                }
                 Holding own = holdingsByOwner.getOrDefault(owner, new Holding());
                 Holding largest = Collections.max(
                         holdingsByOwner.values(), Comparator.comparingLong(holding -> holding.byteCount));
                 boolean isLargest = own.byteCount + growth > largest.byteCount;
+                if (!owner.equals(requester.owner)
+                        && owner instanceof Principal user
+                        && user.role() == UserRole.MEMBER
+                        && largest.byteCount <= maxBytes / LARGE_HOLDING_DIVISOR) {
+                    return false;
+                }
                 Reservation victim = (isLargest ? own : largest)
                         .reservations.stream()
                                 .filter(reservation -> reservation != requester)
@@ -150,12 +176,16 @@ public final class InputBudget {
                 if (victim == null || (isLargest && !canDisplaceOwn(victim, newByteCount))) {
                     return false;
                 }
-                removeReservation(victim);
-                victim.isEvicted = true;
-                addReservation(victim);
-                victim.evictionHandler.run();
+                evictReservation(victim);
             }
             return reservedBytes + growth <= maxBytes;
+        }
+
+        private void evictReservation(Reservation victim) {
+            removeReservation(victim);
+            victim.isEvicted = true;
+            addReservation(victim);
+            victim.evictionHandler.run();
         }
 
         /** The largest owner leaves half of the allowance to the others, however slowly its connections close. */
@@ -177,6 +207,7 @@ public final class InputBudget {
 
         void removeReservation(Reservation reservation) {
             reservedBytes -= reservation.byteCount;
+            idleReservations.remove(reservation);
             Holding holding = holdingsByOwner.get(reservation.owner);
             if (reservation.isEvicted) {
                 evictedBytes -= reservation.byteCount;

@@ -6,6 +6,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.Replica;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
     private final int group;
     private final Role role;
+    private final boolean isAuthority;
     private final Tuning tuning;
     private final List<BatchIntake> intakes = new ArrayList<>();
     private final ReplicaExtensions extensions = new ReplicaExtensions();
@@ -32,6 +34,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     RoleService(ServiceContext context) {
         group = context.getGroup();
         role = context.layout().getRole(group);
+        isAuthority = group == context.layout().getShardGroup(LedgerRequest.AUTHORITY_SHARD);
         tuning = context.tuning();
     }
 
@@ -67,6 +70,11 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     /** Returns false while a command, such as the addition of a member, may have completed without this group. */
     public boolean hasCompletedChanges() {
         return true;
+    }
+
+    /** Returns whether this is the shard that validates commands. */
+    public final boolean isAuthority() {
+        return isAuthority;
     }
 
     public final int getGroup() {

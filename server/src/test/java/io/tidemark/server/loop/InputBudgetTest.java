@@ -60,10 +60,36 @@ class InputBudgetTest {
     @Test
     void shortRequestDisplacesALongOneOfItsOwnUser() {
         var upload = new Connection();
-        assertThat(upload.tryOpen(OPERATOR, 64 << 20)).isTrue();
+        assertThat(upload.tryOpen(OPERATOR, 74 << 20)).isTrue();
 
-        assertThat(new Connection().tryOpen(OPERATOR, SMALL_BYTES)).isTrue();
+        while (evictedConnections.isEmpty()) {
+            assertThat(new Connection().tryOpen(OPERATOR, SMALL_BYTES)).isTrue();
+        }
         assertThat(evictedConnections).containsExactly(upload);
+    }
+
+    @Test
+    void logonOfAMemberDisplacesNoOrdinaryConnection() {
+        int connectionCount = 0;
+        while (new Connection().tryOpen(new Principal("M" + connectionCount / 3, UserRole.MEMBER), SMALL_BYTES)) {
+            connectionCount++;
+        }
+
+        assertThat(evictedConnections).isEmpty();
+        assertThat(new Connection().tryOpen(OPERATOR, SMALL_BYTES)).isTrue();
+    }
+
+    @Test
+    void idleSessionsAreEvictedForTheLargestHolder() {
+        for (int index = 0; index < 18; index++) {
+            var session = new Connection();
+            assertThat(session.tryOpen(new Principal("M" + index, UserRole.MEMBER), 4 << 20))
+                    .isTrue();
+            session.reservation.setIdle(true);
+        }
+        assertThat(new Connection().tryOpen(MEMBER, 1 << 20)).isTrue();
+
+        assertThat(new Connection().tryOpen(MEMBER, 4 << 20)).isTrue();
     }
 
     @Test

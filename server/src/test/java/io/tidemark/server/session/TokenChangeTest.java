@@ -116,6 +116,20 @@ class TokenChangeTest {
                 .isEqualTo(new Principal("ALPHA", UserRole.MEMBER));
     }
 
+    @Test
+    void newTokenStaysValidIfAGatewayReadsItFromTheFileFirst() {
+        setToken("ALPHA", "first-token");
+        editFile(leader, new Principal("ALPHA", UserRole.MEMBER), Set.of());
+        servers.getCluster().blockGroupLink(GATEWAY, SimulatedServers.LEDGER);
+        servers.runFor(Duration.ofSeconds(1));
+        servers.getCluster().healFaults();
+
+        assertThat(setToken("ALPHA", NEW_TOKEN).status()).isEqualTo(Change.Status.COMPLETED);
+        servers.runFor(Duration.ofSeconds(1));
+        assertThat(servers.getServer(leader).authenticator().authenticateToken(NEW_TOKEN))
+                .isNotNull();
+    }
+
     private void editFile(int node, Principal user, Set<String> removedHashes) {
         servers.getServer(node)
                 .authenticator()
