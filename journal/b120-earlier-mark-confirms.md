@@ -8,4 +8,4 @@
 
 **Fix.** An anchor is considered once, at the member's first pass that includes it.
 
-**Test.** `UnconfirmedGainsTest.markThatConfirmedNothingDoesNotConfirmALaterClose`.
+**Test.** `UnconfirmedGainsTest.markThatConfirmedNothingDoesNotConfirmALaterClose`. The script passes.

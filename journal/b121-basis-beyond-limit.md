@@ -8,4 +8,4 @@
 
 **Fix.** The sum is clamped too.
 
-**Test.** `MarkStabilityTest.basisTakesNoMarkBeyondTheLimit`.
+**Test.** `MarkStabilityTest.basisTakesNoMarkBeyondTheLimit`. The script passes.

@@ -6,4 +6,4 @@
 
 **Cause and fix.** Fills were remembered by product, and now are by contract.
 
-**Test.** `UnconfirmedGainsTest.unchangedPositionNeedsNoMarkAfterAFillInAnotherContract`.
+**Test.** `UnconfirmedGainsTest.unchangedPositionNeedsNoMarkAfterAFillInAnotherContract`. The script passes.

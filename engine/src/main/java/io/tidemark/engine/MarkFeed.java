@@ -118,6 +118,11 @@ final class MarkFeed {
         return stamp;
     }
 
+    /** Extends the next publication of {@code product}, which has an unsent event, back to {@code stamp}. */
+    void resendFrom(int product, long stamp) {
+        firstUnsentStamps[product] = Math.min(firstUnsentStamps[product], stamp);
+    }
+
     /** Returns the number of this engine's trades and anchors, sent or not. */
     long getMarkCount() {
         return markCount;

@@ -143,7 +143,18 @@ final class MarkPublisher {
     /** Has no effect if the anchor of a later command has already arrived from another engine. */
     void onCommandMark(CommandMarkDecoder mark) {
         events.observeStamp(mark.contract(), mark.commandStamp());
-        setAnchor(mark.contract(), mark.price(), feed.registerEvent(mark.contract()), mark.commandStamp());
+        int product = events.getProduct(mark.contract());
+        long stamp = feed.registerEvent(mark.contract());
+        // All parts of a product's mark precede the same trades, also one that has waited for its contract's listing.
+        for (int related : events.getContracts(product)) {
+            Anchor anchor = events.getAnchor(related);
+            if (anchor.commandStamp() == mark.commandStamp() && anchor.stamp() > anchor.commandStamp()) {
+                stamp = anchor.stamp();
+                feed.resendFrom(product, stamp);
+                break;
+            }
+        }
+        setAnchor(mark.contract(), mark.price(), stamp, mark.commandStamp());
     }
 
     private void setAnchor(int contract, long price, long stamp, long commandStamp) {

@@ -87,9 +87,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B125: a mark that waits for a listing is ordered behind the trades in between",
-            withExceptions = AssertionError.class)
     void productMarkThatWaitsForAListingErasesNoLaterTrade() {
         market.cluster.cutChannel(market.cluster.layout.getShardGroup(0), market.cluster.layout.getShardGroup(1));
         market.exchange.executeCommand(createListing("NEW", 0));
