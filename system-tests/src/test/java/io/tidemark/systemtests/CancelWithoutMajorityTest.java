@@ -1,13 +1,20 @@
 package io.tidemark.systemtests;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.NodeProbe;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.UserRole;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CancelWithoutMajorityTest {
     private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
@@ -17,17 +24,41 @@ class CancelWithoutMajorityTest {
             .addAccount("A", "M", 0, "")
             .build());
 
-    @Test
-    void lastReplicaOfAGatewayForwardsAMembersCancelAll(@TempDir Path directory) throws Exception {
-        try (TestCluster cluster = TestCluster.start(directory, EXCHANGE, "--shards=1")) {
-            List<NodeReport> replicas = cluster.listNodes().stream()
-                    .filter(node -> node.group().equals("gateway-0"))
-                    .toList();
-            cluster.killNode(replicas.get(1));
-            cluster.killNode(replicas.get(2));
+    private static TestCluster cluster;
+    private static NodeReport lastReplica;
 
-            ApiTestClient.create(cluster, replicas.get(0), UserRole.MEMBER)
-                    .expectStatus(200, "POST", "/members/M/cancel-all", "{}");
-        }
+    @BeforeAll
+    static void startClusterAndKillTwoGatewayReplicas(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.start(directory, EXCHANGE, "--shards=1");
+        List<NodeReport> replicas = cluster.listNodes().stream()
+                .filter(node -> node.group().equals("gateway-0"))
+                .toList();
+        lastReplica = replicas.get(0);
+        cluster.killNode(replicas.get(1));
+        cluster.killNode(replicas.get(2));
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void lastReplicaOfAGatewayForwardsAMembersCancelAll() throws Exception {
+        ApiTestClient.create(cluster, lastReplica, UserRole.MEMBER)
+                .expectStatus(200, "POST", "/members/M/cancel-all", "{}");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B131: a replica without a majority gives a member no directory",
+            withExceptions = AssertionError.class)
+    void lastReplicaOfAGatewayServesAsAMembersSeed() {
+        var config = ClientConfig.create(
+                lastReplica.address(), cluster.createMemberConfig("M").tokens().get(0));
+
+        assertThatCode(() ->
+                        NodeProbe.fetchDirectory(config, config.seeds(), status -> true, /* omitsAccounts= */ true))
+                .doesNotThrowAnyException();
     }
 }
