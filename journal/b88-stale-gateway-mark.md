@@ -19,3 +19,5 @@ without the probes, so it now bounds their number, at the 16 that the ratio allo
 would therefore refuse the first orders, so `cluster start` now also waits for up to 2 s until the channels are empty.
 
 **Limit.** An engine that is cut off from its peer *and* from every shard still computes marks without that peer's trades.
+
+**A mistake.** The audit took the new probe for a message in transit, and then skipped its comparison across groups. `UpgradeTest` showed it. The probe now counts as periodic, like the others.

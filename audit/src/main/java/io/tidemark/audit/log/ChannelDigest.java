@@ -5,6 +5,7 @@ import io.tidemark.protocol.wire.FeedProbeDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
+import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.replication.channel.MessageFrames;
@@ -77,6 +78,7 @@ final class ChannelDigest {
                     LeaseGrantDecoder.TEMPLATE_ID,
                     FeedProbeDecoder.TEMPLATE_ID,
                     FeedProgressDecoder.TEMPLATE_ID,
+                    MarkProbeDecoder.TEMPLATE_ID,
                     PeerProbeDecoder.TEMPLATE_ID,
                     PeerReportDecoder.TEMPLATE_ID -> true;
             default -> false;
