@@ -177,7 +177,14 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         loop.getRouter().addReplica(config.id(), new AgentListener(agent, service.getReplica()));
         Worker worker = Worker.create("codec", agent);
         var clients = new ClientRegistry(
-                settings.topology(), config.id(), service, authenticator, worker, process.directoryExecutor(), agent);
+                settings.topology(),
+                process.addresses(),
+                config.id(),
+                service,
+                authenticator,
+                worker,
+                process.directoryExecutor(),
+                agent);
         var nodeListener = resources.add(
                 new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients, process.inputBudget()));
         Replica<?> replica = service.getReplica();

@@ -8,7 +8,9 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.server.api.ApiContext;
 import io.tidemark.server.api.UserSessions;
+import io.tidemark.server.config.AddressProbe;
 import io.tidemark.server.config.Certificates;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -178,14 +180,17 @@ public final class Node implements AutoCloseable {
         var memory = new MemoryBudget(topology, config, exchange, MemoryBudget.readOldGenerationLimit());
         InputBudget inputBudget = memory.createInputBudget();
         NodeCredentials credentials = NodeCredentials.read(topology.nodeCredentialsFile());
+        var addresses = new CurrentAddresses(topology);
+        resources.add(new AddressRefresher(addresses, new AddressProbe(tlsContext)));
         return new ProcessContext(
+                addresses,
                 exchange,
                 opening,
                 memory,
                 inputBudget,
                 new HttpQuotas(inputBudget),
-                new ApiContext(
-                        resources.add(new UserSessions(topology, credentials.getApiMarker(), tlsContext, inputBudget))),
+                new ApiContext(resources.add(
+                        new UserSessions(topology, addresses, credentials.getApiMarker(), tlsContext, inputBudget))),
                 new FairExecutor(Worker.createExecutor("directory", 2)),
                 credentials,
                 new RevocationFile(topology.nodeCredentialsFile()),

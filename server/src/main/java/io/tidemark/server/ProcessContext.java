@@ -3,6 +3,7 @@ package io.tidemark.server;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.server.api.ApiContext;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.RevocationFile;
 import io.tidemark.server.http.HttpQuotas;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     one of them at most
  */
 record ProcessContext(
+        CurrentAddresses addresses,
         Exchange exchange,
         OpeningAllocation opening,
         MemoryBudget memory,

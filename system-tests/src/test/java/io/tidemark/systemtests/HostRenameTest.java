@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** One of three nodes returns under another host name, and the others are not restarted. */
+/** One of three nodes gets another host name in the topology file, and the others are not restarted. */
 class HostRenameTest {
     private static final String NEW_HOST = "127.0.0.9";
     private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
@@ -55,6 +55,22 @@ class HostRenameTest {
                 assertThatThrownBy(() -> process.start(List.of(), List.of()))
                         .as("a second start, which would overwrite the pid file")
                         .hasMessageContaining("is already running");
+            }
+        }
+    }
+
+    @Test
+    void newClientReachesALeaderThatHasNotRestartedSinceTheEdit(@TempDir Path directory) throws Exception {
+        try (var cluster =
+                TestCluster.start(directory, EXCHANGE, "--nodes=3", "--cores=1", "--set=warm_up_cpu_seconds=0")) {
+            renameHost(
+                    cluster.getDirectory().getTopologyFile(),
+                    cluster.awaitLeader("gateway-0").process());
+            // Several refresh intervals, since the absence of a change has no event to wait for.
+            Thread.sleep(2_000);
+
+            try (var client = MemberClient.connect(cluster.createMemberConfig("M"), event -> {})) {
+                assertThat(placeOrder(client, 1)).isEqualTo(Reason.NONE);
             }
         }
     }

@@ -17,6 +17,7 @@ import io.tidemark.server.api.ApiContext;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.api.UserSessions;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Router;
 import io.tidemark.server.loop.InputBudget;
@@ -93,7 +94,8 @@ class RiskDeskApiTest {
         Topology topology = cluster.getDirectory().topology();
         ApiRouter.addRoutes(
                 router,
-                new ApiContext(new UserSessions(topology, "", null, new InputBudget(1, 1))),
+                new ApiContext(
+                        new UserSessions(topology, new CurrentAddresses(topology), "", null, new InputBudget(1, 1))),
                 topology.nodes().get(0).address());
         StaticFiles.addRoutes(router);
         assertThat(router.listRoutes())

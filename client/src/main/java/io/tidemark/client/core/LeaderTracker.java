@@ -191,7 +191,7 @@ final class LeaderTracker {
         final Endpoint endpoint;
         final NodeConnection connection;
 
-        /** A node announces the current addresses of its topology file, so the request is repeated while there is no leader. */
+        /** A node announces a new address once the replica has moved, so the request is repeated while there is no leader. */
         long nextAddressRequestNs;
 
         boolean hasLoggedOn;

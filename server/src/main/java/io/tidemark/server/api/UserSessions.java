@@ -63,9 +63,14 @@ public final class UserSessions implements AutoCloseable {
     private final Map<String, Usage> usagesByToken = new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
     private boolean isExpiryScheduled;
 
-    public UserSessions(Topology topology, String apiMarker, @Nullable SSLContext tlsContext, InputBudget inputBudget) {
+    public UserSessions(
+            Topology topology,
+            CurrentAddresses currentAddresses,
+            String apiMarker,
+            @Nullable SSLContext tlsContext,
+            InputBudget inputBudget) {
         this.topology = topology;
-        currentAddresses = new CurrentAddresses(topology);
+        this.currentAddresses = currentAddresses;
         this.apiMarker = apiMarker;
         this.tlsContext = tlsContext;
         this.inputBudget = inputBudget;

@@ -57,6 +57,7 @@ public final class ClientRegistry implements Poller {
      */
     public ClientRegistry(
             Topology topology,
+            CurrentAddresses addresses,
             int node,
             RoleService service,
             Authenticator authenticator,
@@ -64,7 +65,7 @@ public final class ClientRegistry implements Poller {
             FairExecutor directoryExecutor,
             NanoClock clock) {
         this.topology = topology;
-        addresses = new CurrentAddresses(topology);
+        this.addresses = addresses;
         this.node = node;
         this.service = service;
         this.authenticator = authenticator;

@@ -11,7 +11,7 @@ import io.tidemark.server.config.Topology;
 import io.tidemark.server.session.Identity;
 import java.util.stream.IntStream;
 
-/** Encodes the {@code Directory} that one identity may see. Its inputs are thread-safe. It may read a file, so no event loop may call. */
+/** Encodes the {@code Directory} that one identity may see. Its inputs are thread-safe, so any thread may call. */
 record DirectoryWriter(
         Topology topology,
         CurrentAddresses addresses,

@@ -22,6 +22,7 @@ import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Topology;
@@ -206,6 +207,7 @@ public final class SimulatedServers {
                         authenticator,
                         new ClientRegistry(
                                 topology,
+                                new CurrentAddresses(topology),
                                 node,
                                 service,
                                 authenticator,
