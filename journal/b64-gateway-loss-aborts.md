@@ -7,4 +7,4 @@
 - **Test.** `StageTimesTest`. The script passes.
 - **Evidence.** One run of each fault with 2 gateways, 2 engines, 2 shards and 500 orders/s, on a machine with a load of 70 to 110 on 32 cores. All nine passed the audit, and
   the seven partitions and `kill` met every target. In the `pause` run, with a median accept of 258 ms, the 13 s of the fault ended without a fence; a second run, with 25 ms, met every target.
-  The fences came 8.2 to 9.9 s after the fault.
+  The fences came 8.1 to 9.9 s after the fault.
