@@ -159,6 +159,7 @@ final class ReplicaSupervisor implements LeaderBalancer.Group, Poller, AutoClose
         resources = new Resources();
         try {
             LogOwnerFile.checkExists(definition.dataDirectory());
+            process.sharedLog().checkCanRestart(definition);
             NodeCredentials credentials =
                     CredentialsReloader.readCompleteFile(settings.topology().nodeCredentialsFile());
             var newSettings = new NodeSettings(settings.topology(), definition, LogConfig.NO_REPLICA);

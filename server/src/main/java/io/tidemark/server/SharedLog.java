@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.store.SegmentStore;
 import io.tidemark.replication.log.wal.WalRecovery;
 import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.replication.log.wal.WriteAheadLog;
@@ -34,6 +35,10 @@ final class SharedLog implements AutoCloseable {
 
     private final Map<Integer, Disk> replicaDisks;
     private final Map<Integer, WalWriter> writers = new ConcurrentHashMap<>();
+
+    /** By replica id, the latest segment of which a retired writer has left frames in this generation. */
+    private final Map<Integer, Long> retiredSequences = new ConcurrentHashMap<>();
+
     private final Set<Integer> retiredIds = ConcurrentHashMap.newKeySet();
     private final ScheduledThreadPoolExecutor retirements =
             new ScheduledThreadPoolExecutor(1, Worker.createThreadFactory("retire-replica"));
@@ -102,6 +107,16 @@ final class SharedLog implements AutoCloseable {
         });
     }
 
+    /** Refuses a restart that would use a segment's name again: the next recovery would copy the old frames into that file. */
+    void checkCanRestart(ReplicaDefinition replica) throws IOException {
+        Long sequence = retiredSequences.get(replica.id());
+        if (sequence != null
+                && !SegmentStore.hasSegmentFrom(requireNonNull(replicaDisks.get(replica.id())), sequence)) {
+            throw new IOException(replica.dataDirectory() + " lacks its latest segment, "
+                    + SegmentStore.formatSegmentName(sequence) + "; restart the node to rebuild the replica");
+        }
+    }
+
     void markRestarted(ReplicaDefinition replica) {
         retiredIds.remove(replica.id());
     }
@@ -148,6 +163,9 @@ final class SharedLog implements AutoCloseable {
         try {
             if (writer != null) {
                 WalRecovery.retireWriter(disk, writer, requireNonNull(replicaDisks.get(replica.id())));
+                if (writer.getLastSegmentSequence() >= 0) {
+                    retiredSequences.merge(replica.id(), writer.getLastSegmentSequence(), Math::max);
+                }
                 log.removeWriter(writer);
                 writers.remove(replica.id());
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
+import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.Order;
@@ -98,6 +99,41 @@ class SharedNodeTest {
             assertThat(placeOrder(cluster, ++lastOrderId)).isEqualTo(Reason.NONE);
             new LocalCluster(cluster.getDirectory()).killNodes();
             cluster.runCommand("audit").assertSuccess();
+        }
+    }
+
+    /** It would use their names again, and the write-ahead log would later copy the old frames into the new files. */
+    @Test
+    void replicaThatHasLostItsSegmentsRestartsOnlyWithItsProcess() throws Exception {
+        try (var cluster = TestCluster.start(
+                directory,
+                EXCHANGE,
+                "--nodes=3",
+                "--cores=1",
+                "--set=log_retention_kib=64",
+                "--set=warm_up_cpu_seconds=0")) {
+            NodeReport replica = cluster.awaitLeader("gateway-0");
+            Path logFile = new NodeProcess(
+                            cluster.getDirectory(),
+                            cluster.getDirectory().topology().getNode(replica.node()))
+                    .getLogFile();
+            failReplica(cluster, replica);
+            try (var segments = Files.newDirectoryStream(directory.resolve("removed"), "segment-*")) {
+                for (Path segment : segments) {
+                    Files.delete(segment);
+                }
+            }
+
+            Files.move(directory.resolve("removed"), Path.of(replica.dataDirectory()));
+
+            TestCluster.waitUntil(
+                    "the restart is decided",
+                    () -> Files.readString(logFile).contains("lacks its latest segment")
+                            || cluster.listNodes().stream().allMatch(node -> node.state() == NodeReport.State.READY));
+            assertThat(logFile).content().contains("lacks its latest segment");
+            cluster.killNode(replica);
+            cluster.startMissingNodes();
+            assertThat(placeOrder(cluster, lastOrderId)).isEqualTo(Reason.DUPLICATE_ORDER_ID);
         }
     }
 

@@ -51,6 +51,16 @@ public final class SegmentStore {
         return Segment.formatName(sequence);
     }
 
+    /** Returns whether {@code disk} has a segment file from {@code sequence} on, so that all new segments get later names. */
+    public static boolean hasSegmentFrom(Disk disk, long sequence) throws IOException {
+        for (long existingSequence : Segment.listSequences(disk)) {
+            if (existingSequence >= sequence) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns the lowest readable index, which is {@code getLastIndex() + 1} if there is none. */
     public long getFirstIndex() {
         return firstIndex;

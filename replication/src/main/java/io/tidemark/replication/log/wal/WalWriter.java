@@ -22,6 +22,7 @@ public final class WalWriter {
     private volatile long retainedPosition = NOTHING_RETAINED;
 
     private long retainedAfterCheckpoint = NOTHING_RETAINED;
+    private long lastSegmentSequence = -1;
 
     WalWriter(WriteAheadLog log, int replicaId, Runnable onSynced) {
         this.log = log;
@@ -40,6 +41,7 @@ public final class WalWriter {
         boolean isAppended = log.tryAppend(this, segmentSequence, fileOffset, content, offset, length);
         if (isAppended) {
             lastLogPosition = endLogPosition;
+            lastSegmentSequence = segmentSequence;
         }
         return isAppended;
     }
@@ -76,6 +78,11 @@ public final class WalWriter {
     /** Lets all frames be overwritten, once the segments have them. Another thread may call for a stopped replica. */
     public void releaseFrames() {
         retainedPosition = NOTHING_RETAINED;
+    }
+
+    /** Returns the segment of the latest frame, or -1. Another thread may call for a stopped replica. */
+    public long getLastSegmentSequence() {
+        return lastSegmentSequence;
     }
 
     int getReplicaId() {
