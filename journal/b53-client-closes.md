@@ -7,7 +7,7 @@
 | `clients/new_account_closes_client` | An unknown index in an event made the I/O thread open new connections and block. Any failure ended it | `GroupSession` holds the frames and asks for the directory on its own connection. After a failover the next leader repeats them | `MemberClientTest.eventOfANewAccountNeedsNoNewConnection` |
 | `operator/client_keeps_former_host_address` | A reload tried only the addresses of the first directory | It first asks any replica for the current ones | `newAccountIsResolvedAtALeaderThatHasMoved` |
 | `design/long_query_closes_client` | The client sent a frame beyond a member's limit | It refuses the query | `queryBeyondTheFrameLimitFailsWithoutBeingSent` |
-| `design/evicted_client_id_closes_client` | The gateway evicted the id of a connected client | See the entry of S1 | |
+| `design/evicted_client_id_closes_client` | The gateway evicted the id of a connected client | It evicts only clients without a session (S1) | `ClientEvictionTest` |
 
 A reload could also replace the directory by an older one from another group. It now only grows.
 

@@ -1,4 +1,4 @@
-# A second stall at the end of a catch-up counted as congestion
+# B103: a second stall at the end of a catch-up counted as congestion
 
 **Found by** `OverloadTest.openingBurstStallsAndFailoversAtNormalPeakRejectNothing`, when the fix of B9 changed the simulator's random sequence.
 
