@@ -15,3 +15,4 @@ then exceeded the limit again at once, too early for the receiver to count as si
 
 **Still open.** In about one seed of 30 that scenario rejects orders for another reason. The burst after a gateway's stall of 200 ms congests a later channel for 75 ms, and a failover within
 the next second then counts as a continued overload.
+On the merged fixes, 2 of the seeds 1 to 30 fail. `OverloadTest.stallsAndFailoversRejectNothingWithOtherSeeds` runs those, and is expected to fail.

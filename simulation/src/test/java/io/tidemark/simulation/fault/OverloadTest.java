@@ -46,7 +46,21 @@ class OverloadTest {
     @ParameterizedTest
     @EnumSource
     void openingBurstStallsAndFailoversAtNormalPeakRejectNothing(Bottleneck bottleneck) {
-        var run = new OverloadRun(1, bottleneck);
+        verifyNormalPeakRejectsNothing(new OverloadRun(1, bottleneck));
+    }
+
+    /** About one seed in 15 shows it. A new message redraws which, so find other seeds before taking this for a fix. */
+    @Test
+    @ExpectedToFail(
+            value = "B103: a failover soon after a stall can reject orders at normal load",
+            withExceptions = AssertionError.class)
+    void stallsAndFailoversRejectNothingWithOtherSeeds() {
+        for (int seed : List.of(5, 6)) {
+            verifyNormalPeakRejectsNothing(new OverloadRun(seed, Bottleneck.SHARD));
+        }
+    }
+
+    private static void verifyNormalPeakRejectsNothing(OverloadRun run) {
         List<Call> calls = run.sendTraffic(0.95, Duration.ofMillis(500));
 
         for (int group = 0; group < run.exchange.getLayout().getGroupCount(); group++) {
