@@ -58,7 +58,7 @@ class AllocationPolicyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ORDINARY", "MARKET_MAKER_DRAIN"})
+    @EnumSource(names = {"ORDINARY", "OPENING_BURST"})
     void hedgedMarketMakersHaveNoFalseRejects(Scenario scenario) {
         PolicyTrial trial = runTrial(createOptions(scenario).hedgesMarketMakers(true), COMMIT_TIME);
 
@@ -185,8 +185,8 @@ class AllocationPolicyTest {
 
     @Test
     @ExpectedToFail(value = "B102: the fixes of release 0.4.0 add false rejects", withExceptions = AssertionError.class)
-    void hedgedMarketMakersHaveNoFalseRejectsInTheOpeningBurst() {
-        hedgedMarketMakersHaveNoFalseRejects(Scenario.OPENING_BURST);
+    void hedgedMarketMakersHaveNoFalseRejectsInADrain() {
+        hedgedMarketMakersHaveNoFalseRejects(Scenario.MARKET_MAKER_DRAIN);
     }
 
     @Test
