@@ -153,6 +153,9 @@ final class SpreadExits {
             // The member can spend what the requirement has fallen by, so that funds no later step.
             exit.lossCents = Math.max(0, exit.lossCents + rise);
             exit.baseline.copyAccount(positions.getHeldLots(), account.index, BASELINE_ACCOUNT);
+            // The cost of the held lots differs between replicas that loaded different snapshots, and no requirement
+            // uses it.
+            exit.baseline.setCost(BASELINE_ACCOUNT, 0);
         }
         if (rise <= 0 && deficit <= 0) {
             permits.setStepLoss(account.member.index, exit.lossCents);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultSimulationTest {
     @Test
@@ -41,6 +42,22 @@ class FaultSimulationTest {
     }
 
     @Test
+    void replicasAgreeOnTheBaselineOfAStep() throws InterruptedException {
+        verifySeed(910_536);
+    }
+
+    /** A new message redraws what a seed does, so find other seeds before taking this for a fix. */
+    @Test
+    @ExpectedToFail(
+            value = "B105: a request fails during a long fault of groups that it does not need",
+            withExceptions = AssertionError.class)
+    void requestsAreDecidedDuringAFaultOfOtherGroups() throws InterruptedException {
+        for (long seed : new long[] {910_610, 910_619, 910_846}) {
+            verifySeed(seed);
+        }
+    }
+
+    @Test
     void seedDeterminesRun() {
         assertThat(recordRun()).isEqualTo(recordRun());
     }
@@ -49,5 +66,11 @@ class FaultSimulationTest {
         List<String> lines = new ArrayList<>();
         lines.add(new FaultSimulation(1, lines::add).run().toString());
         return lines;
+    }
+
+    private static void verifySeed(long seed) throws InterruptedException {
+        assertThat(SeedSweep.runSeeds(seed, 1, 1, 1, unused -> new FaultSimulation(seed, line -> {}))
+                        .failureBySeed())
+                .isEmpty();
     }
 }
