@@ -69,24 +69,23 @@ class FrozenReplayTest {
         }
     }
 
-    /** The engines of releases 0.1.0 and 0.2.0 did not count the open interest, and the frozen 0.3.0 sends nothing in a conversion. */
+    /** A release that the upgrade only passes through applies no entry, so it cannot start this. */
     @ParameterizedTest
-    @CsvSource({"0.1.0.zip, true", "0.2.0.zip, true", "0.3.0.zip, false"})
-    void shardSendsTheOpenInterestOnlyIfTheEnginesLackIt(String fixtureName, boolean isSent, @TempDir Path directory)
-            throws IOException {
+    @CsvSource({"0.1.0.zip", "0.2.0.zip", "0.3.0.zip"})
+    void engineAsksForTheOpenInterestAfterAnUpgrade(String fixtureName, @TempDir Path directory) throws IOException {
         Topology topology = Fixtures.unpackCluster(Fixtures.DIRECTORY.resolve(fixtureName), directory.resolve("data"))
                 .topology();
-        ReplicaDefinition shard = topology.nodes().stream()
-                .filter(replica -> replica.getGroup() == topology.layout().getShardGroup(0))
+        ReplicaDefinition engine = topology.nodes().stream()
+                .filter(replica -> replica.getGroup() == topology.layout().getEngineGroup(0))
                 .findFirst()
                 .orElseThrow();
-        var state = new FixtureReplay(topology).replayLog(shard, NO_EVENTS, (index, replayed) -> {});
+        var state = new FixtureReplay(topology).replayLog(engine, NO_EVENTS, (index, replayed) -> {});
         state.upgradeState();
         long backlogBytes = state.getChannels().getBacklogBytes();
 
         state.getStateMachine().beginEntry(state.getLogTimeNs(), 0);
 
-        assertThat(state.getChannels().getBacklogBytes() > backlogBytes).isEqualTo(isSent);
+        assertThat(state.getChannels().getBacklogBytes()).isGreaterThan(backlogBytes);
     }
 
     private static byte[] writeSnapshot(StateMachine stateMachine) throws IOException {
