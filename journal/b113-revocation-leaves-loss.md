@@ -1,11 +1,18 @@
-# B113: a revocation leaves the loss of an exempt close unfunded
+# B113: a revocation left the loss of an exempt close unfunded
 
-**Found by** a tester, a model, without a fault. **Open; no fix was tried, for lack of time.**
+**Found by** a tester, a model, without a fault.
 
-**Symptom.** A close at a far price, entered during an exemption, stays after the revocation and can fill: an equity of -8,000.
+**Symptom.** A close at a far price, entered during an exemption, stayed after the revocation and filled: an equity of -8,000.
 
-**Cause.** An exempt close secures no loss, and `ReserveReviews` resizes only the reserve.
+**Cause.** An exempt close secures no loss, and `ReserveReviews` resized only the reserve.
 
-**A fix to try.** Mark such orders at their entry, cancel them in steps at the revocation, and complete it only after their ends.
+**Fix.** `ExemptCloses` marks each close that is entered or replaced during an exemption. After a revocation, a scan in steps cancels those whose loss at the current mark needs funds. The command
+completes when each marked close is cleared or has ended. After an upgrade, all closes of an exempt member count as marked.
 
-**Test.** `CloseFundingTest.revocationEndsACloseWhoseLossIsNotFunded`, which is expected to fail.
+Judging every close of the member would need no mark, but would also cancel earlier closes that only the market has moved away from. Freezing the loss instead of cancelling would change an order's freeze without an event.
+
+**Tests.** In `CloseFundingTest`: `revocationEndsACloseWhoseLossIsNotFunded`, `revocationKeepsTheClosesThatNeededNoExemption` and `revocationAwaitsTheEndOfAnUnfundedCloseAcrossAFailover`.
+
+**Script.** The tester's `revoked_exemption_keeps_unfunded_loss` passes.
+
+**Cost.** Such a close is cancelled even if the member could fund it, and must be sent again. It can trade until the command completes.

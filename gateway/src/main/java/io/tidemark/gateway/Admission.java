@@ -249,7 +249,7 @@ final class Admission {
         request.isReserveEstimated = false;
         long increase = 0;
         if (extraLots > 0 && !reserves.getExits().isExempt(account.member)) {
-            if (hasFencedHedge(account)) {
+            if (reserves.hasFencedHedge(account)) {
                 return Reason.CREDIT_UNAVAILABLE;
             }
             increase = computeAddedReserve(request, account, contract, isLong, extraLots, lossCents, denial);
@@ -312,9 +312,6 @@ final class Admission {
         }
         long increase = 0;
         if (canExceedMargin && lots > 0) {
-            if (hasFencedHedge(account)) {
-                return Reason.CREDIT_UNAVAILABLE;
-            }
             increase = computeAddedReserve(request, account, contract, /* isLong= */ isBuy, lots, cents, denial);
         }
         Reason outcome =
@@ -338,26 +335,6 @@ final class Admission {
             request.deniedCents = cents;
         }
         return outcome;
-    }
-
-    /**
-     * Returns whether orders of a fenced epoch may have changed a hedge of the account. The shard has freed their margin, and the
-     * reports of their last fills may still be in a channel.
-     */
-    private boolean hasFencedHedge(AccountState account) {
-        int epoch = credit.getEpoch();
-        if (account.checkedEpoch == epoch) {
-            return false;
-        }
-        if (orders.streamOrders(account).allMatch(order -> order.epoch == epoch)) {
-            account.checkedEpoch = epoch;
-            return false;
-        }
-        return account.holdsBothSides()
-                || orders.streamOrders(account)
-                        .anyMatch(order -> order.epoch != epoch
-                                && order.isBuy != (account.longLots > 0)
-                                && (order.isOpening || order.firstPending != null));
     }
 
     /** Sets the request's freeze price and secured loss, and returns the cents that each lot freezes. */

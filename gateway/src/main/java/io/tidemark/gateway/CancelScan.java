@@ -74,6 +74,7 @@ final class CancelScan {
     private final MassCancelConfirmations confirmations;
     private final Shortfalls shortfalls;
     private final CloseCancels closeCancels;
+    private final ExemptCloses exemptCloses;
     private final StepPacer pacer;
     private final SlotScan<Pass> scan = new SlotScan<>(Pass::new);
 
@@ -86,7 +87,9 @@ final class CancelScan {
             MassCancelConfirmations confirmations,
             Shortfalls shortfalls,
             CloseCancels closeCancels,
+            ExemptCloses exemptCloses,
             StepPacer pacer) {
+        this.exemptCloses = exemptCloses;
         this.closeCancels = closeCancels;
         this.settings = settings;
         this.contracts = contracts;
@@ -108,6 +111,11 @@ final class CancelScan {
         Pass pass = scan.getOrAddPass();
         pass.massCancelNumbers.add(number);
         pass.engineGroupsByMember.computeIfAbsent(confirmations.getMember(number), member -> new BitSet());
+    }
+
+    /** Visits every order again, after a change of the state that decides which closes may stay. */
+    void addPass() {
+        scan.getOrAddPass();
     }
 
     void addEnablingClient(long clientId) {
@@ -214,6 +222,8 @@ final class CancelScan {
         } else if (!pass.keyBoundsByClient.isEmpty()
                 && order.key < pass.keyBoundsByClient.getOrDefault(order.clientId, 0L)) {
             return Reason.DISCONNECTED;
+        } else if (exemptCloses.reviewOrder(order)) {
+            return Reason.INSUFFICIENT_FUNDS;
         }
         return shortfalls.visitOrder(order) ? Reason.SHORTFALL : Reason.NONE;
     }

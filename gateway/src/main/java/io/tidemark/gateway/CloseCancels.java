@@ -40,6 +40,7 @@ final class CloseCancels {
     private final Positions positions;
     private final OrderTable orders;
     private final Holder holder;
+    private final FencedHedges fencedHedges;
     private final StepPacer pacer;
     private final EngineChannels engines;
 
@@ -51,12 +52,14 @@ final class CloseCancels {
             Positions positions,
             OrderTable orders,
             Holder holder,
+            FencedHedges fencedHedges,
             StepPacer pacer,
             EngineChannels engines) {
         this.contracts = contracts;
         this.positions = positions;
         this.orders = orders;
         this.holder = holder;
+        this.fencedHedges = fencedHedges;
         this.pacer = pacer;
         this.engines = engines;
     }
@@ -150,7 +153,7 @@ final class CloseCancels {
         long cents = contracts
                 .getCloseCalculator()
                 .computeIncrease(positions.getHeldLots(), review.keptLots, review.keptOpeningLots, order.account);
-        if (cents > review.maxCents) {
+        if (cents + fencedHedges.sumOpeningBounds(review.account, review.keptOpeningLots) > review.maxCents) {
             addKeptLots(review, order, -1);
             engines.requestRemoval(order, review.reason);
         }

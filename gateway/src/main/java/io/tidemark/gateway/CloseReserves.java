@@ -40,6 +40,7 @@ final class CloseReserves {
     private final SpreadExits exits;
     private final CloseSearches searches;
     private final CloseCancels cancels;
+    private final FencedHedges fencedHedges;
 
     CloseReserves(
             AccountStates accounts,
@@ -47,7 +48,9 @@ final class CloseReserves {
             Positions positions,
             Holder holder,
             StepPermits permits,
+            FencedHedges fencedHedges,
             CloseCancels cancels) {
+        this.fencedHedges = fencedHedges;
         this.cancels = cancels;
         this.accounts = accounts;
         this.contracts = contracts;
@@ -91,8 +94,9 @@ final class CloseReserves {
         if (account.isReserveEstimated) {
             releaseExcess(account);
         }
+        long fencedBound = isOpening ? fencedHedges.computeOpeningBound(account, contract, lots) : 0;
         if (!account.holdsBothSides()) {
-            return 0;
+            return fencedBound;
         }
         searches.recordSearch(account);
         if (!isOpening
@@ -102,7 +106,7 @@ final class CloseReserves {
         }
         PositionStore closing = positions.getClosingLots();
         long liveNeed = computeNeed(account);
-        long need = computeNeedWith(account, contract, isLong, isOpening, lots);
+        long need = computeNeedWith(account, contract, isLong, isOpening, lots) + fencedBound;
         long fundedCents = account.closeReserve + account.requestedReserve - account.revokedReserve;
         boolean fundsDeficit = liveNeed > fundedCents
                 && !exits.tryKeepCloses(account, liveNeed - fundedCents)
@@ -115,7 +119,19 @@ final class CloseReserves {
         return searches.isDeferred(account)
                 && account.requestedReserve == 0
                 && account.unfundedReserve == 0
-                && account.revokedReserve == 0;
+                && account.revokedReserve == 0
+                && !hasFencedHedge(account);
+    }
+
+    boolean hasFencedHedge(AccountState account) {
+        return fencedHedges.hasFencedHedge(account);
+    }
+
+    /** The account's last order of a fenced epoch ends the bounds of {@link FencedHedges}. */
+    void onFencedOrderEnded(AccountState account) {
+        if (hasReserve(account)) {
+            searches.scheduleSearch(account);
+        }
     }
 
     /** Returns what an estimate must add for a further order of {@code lots}. */
@@ -509,30 +525,32 @@ final class CloseReserves {
     private long computeNeed(AccountState account) {
         dropFencedReserve(account);
         if (account.closingLots == 0 || !account.holdsBothSides()) {
-            return 0;
+            return fencedHedges.sumOpeningBounds(account);
         }
         searches.recordSearch(account);
-        return capCents(contracts
-                .getCloseCalculator()
-                .computeIncrease(
-                        positions.getHeldLots(),
-                        positions.getClosingLots(),
-                        positions.getOpeningLots(),
-                        account.index));
+        return capCents(fencedHedges.sumOpeningBounds(account)
+                + contracts
+                        .getCloseCalculator()
+                        .computeIncrease(
+                                positions.getHeldLots(),
+                                positions.getClosingLots(),
+                                positions.getOpeningLots(),
+                                account.index));
     }
 
     private long computeNeedWith(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
-        return capCents(contracts
-                .getCloseCalculator()
-                .computeIncreaseWith(
-                        positions.getHeldLots(),
-                        positions.getClosingLots(),
-                        positions.getOpeningLots(),
-                        account.index,
-                        contract,
-                        isLong,
-                        isOpening,
-                        lots));
+        return capCents(fencedHedges.sumOpeningBounds(account)
+                + contracts
+                        .getCloseCalculator()
+                        .computeIncreaseWith(
+                                positions.getHeldLots(),
+                                positions.getClosingLots(),
+                                positions.getOpeningLots(),
+                                account.index,
+                                contract,
+                                isLong,
+                                isOpening,
+                                lots));
     }
 
     /** The ledger reclaims the credit of a fenced epoch itself. */

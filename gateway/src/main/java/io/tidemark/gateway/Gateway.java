@@ -101,6 +101,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final CreditCheck credit;
     private final CloseReserves reserves;
     private final CloseCancels closeCancels;
+    private final ExemptCloses exemptCloses;
     private final ReserveReviews reserveReviews;
     private final FillAcks fillAcks;
     private final StepPermits stepPermits;
@@ -164,15 +165,27 @@ public final class Gateway implements StateMachine, CommandForwarder {
         stepPermits = new StepPermits(layout, writer);
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
-        closeCancels = new CloseCancels(contracts, positions, orders, holder, pacer, engines);
-        reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits, closeCancels);
-        reserveReviews = new ReserveReviews(accounts, reserves, writer);
+        var fencedHedges = new FencedHedges(contracts, positions, orders, holder);
+        closeCancels = new CloseCancels(contracts, positions, orders, holder, fencedHedges, pacer, engines);
+        reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits, fencedHedges, closeCancels);
+        exemptCloses = new ExemptCloses(accounts, reserves);
+        reserveReviews = new ReserveReviews(accounts, reserves, exemptCloses, writer);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
         fillAcks = new FillAcks(layout, accounts, outbox);
         lifecycle = new OrderLifecycle(
-                accounts, contracts, positions, orders, pendingRequests, holder, reserves, engines, fillAcks, events);
+                accounts,
+                contracts,
+                positions,
+                orders,
+                pendingRequests,
+                holder,
+                reserves,
+                exemptCloses,
+                engines,
+                fillAcks,
+                events);
         var admission = new Admission(
                 contracts, positions, orders, pendingRequests, credit, reserves, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit, orders);
@@ -194,6 +207,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 massCancelConfirmations,
                 shortfalls,
                 closeCancels,
+                exemptCloses,
                 pacer);
         cancellations = new Cancellations(cancelScan, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(
@@ -469,6 +483,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
         reserves.readSnapshot(input);
+        exemptCloses.restoreCounts(input, orders);
         closeCancels.readSnapshot(input, accounts);
         reserveReviews.readSnapshot(input);
         fillAcks.readSnapshot(input);
@@ -611,7 +626,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);
                 GatewayMember member = accounts.findMember(exemption.member());
                 if (member != null && exemption.exempt() != Flag.TRUE) {
-                    reserveReviews.reviewAccounts(member.accounts);
+                    reserveReviews.reviewMember(member);
+                    if (exemptCloses.awaitsReview(member)) {
+                        cancelScan.addPass();
+                    }
                 }
             }
             case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));

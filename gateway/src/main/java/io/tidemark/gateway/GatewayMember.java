@@ -37,6 +37,9 @@ final class GatewayMember {
     /** Owned by {@link CloseSearches}. */
     int scheduledSearchCount;
 
+    /** Owned by {@link ExemptCloses}. */
+    int exemptCloseCount;
+
     // Owned by CreditCheck.
     long checkCount;
     long missCount;

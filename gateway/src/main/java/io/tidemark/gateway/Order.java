@@ -79,6 +79,9 @@ final class Order implements GatewayLookup.OrderState {
     /** Whether any version has frozen a loss against the mark. */
     boolean securesLoss;
 
+    /** Whether a version of the close was added during an exemption, and is not reviewed. Owned by {@link ExemptCloses}. */
+    boolean isExempt;
+
     /** The client's cancel that the {@code cancelled} event will answer, or 0. */
     long cancelRequestId;
 
@@ -234,6 +237,7 @@ final class Order implements GatewayLookup.OrderState {
             output.writeLong(requestId);
         }
         output.writeBoolean(securesLoss);
+        output.writeBoolean(isExempt);
         output.writeBoolean(wasCreditUnavailable);
         output.writeBoolean(canExceedMargin);
         if (canExceedMargin) {
@@ -271,6 +275,7 @@ final class Order implements GatewayLookup.OrderState {
         isUndecided = input.readBoolean();
         requestId = isUndecided ? input.readLong() : 0;
         securesLoss = input.readBoolean();
+        isExempt = Snapshots.getVersion(input) >= 4 && input.readBoolean();
         wasCreditUnavailable = Snapshots.getVersion(input) >= 4 && input.readBoolean();
         canExceedMargin = Snapshots.getVersion(input) >= 4 && input.readBoolean();
         reservedOpeningLots = canExceedMargin ? input.readInt() : 0;

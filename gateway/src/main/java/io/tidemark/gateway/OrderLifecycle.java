@@ -22,6 +22,7 @@ final class OrderLifecycle {
     private final Holder holder;
     private final LimitSlices limits;
     private final CloseReserves reserves;
+    private final ExemptCloses exemptCloses;
     private final EngineChannels engines;
     private final FillAcks fillAcks;
     private final EventWriter events;
@@ -38,6 +39,7 @@ final class OrderLifecycle {
             UnconfirmedRequests pendingRequests,
             Holder holder,
             CloseReserves reserves,
+            ExemptCloses exemptCloses,
             EngineChannels engines,
             FillAcks fillAcks,
             EventWriter events) {
@@ -49,6 +51,7 @@ final class OrderLifecycle {
         this.holder = holder;
         limits = accounts.getLimitSlices();
         this.reserves = reserves;
+        this.exemptCloses = exemptCloses;
         this.engines = engines;
         this.fillAcks = fillAcks;
         this.events = events;
@@ -87,6 +90,7 @@ final class OrderLifecycle {
         order.clearFills();
         order.cancelRequestId = 0;
         order.setCancelReason(refusal);
+        exemptCloses.onVersionAdded(order, account);
         order.gatewayQuantity = gatewayQuantity;
         order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
         holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
@@ -118,6 +122,7 @@ final class OrderLifecycle {
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
         version.isOpening = request.isOpening;
+        exemptCloses.onVersionAdded(order, account);
         order.securesLoss |= request.lotLoss > 0;
         holdExposure(order, account, version.isOpening == order.isOpening ? extraLots : 0, extraCents);
         if (order.canExceedMargin && version.isOpening) {
@@ -317,6 +322,10 @@ final class OrderLifecycle {
         }
         while (order.firstPending != null) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
+        }
+        exemptCloses.onOrderEnded(order, account);
+        if (order.epoch != holder.getEpoch()) {
+            reserves.onFencedOrderEnded(account);
         }
         orders.removeOrder(order, account);
     }

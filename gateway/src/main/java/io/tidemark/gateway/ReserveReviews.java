@@ -11,6 +11,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,15 +22,18 @@ final class ReserveReviews {
     private static final long MARK_REVIEW_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final int MAX_SEARCHES_PER_ENTRY = 64;
 
-    private record PendingAck(int group, long changeNumber, List<AccountState> unfundedAccounts) {}
+    private record PendingAck(
+            int group, long changeNumber, List<AccountState> unfundedAccounts, List<Integer> revokedMembers) {}
 
     private final AccountStates accounts;
     private final CloseReserves reserves;
+    private final ExemptCloses exemptCloses;
     private final MessageWriter writer;
     private final List<PendingAck> pendingAcks = new ArrayList<>();
 
-    /** Of the change whose {@code ChangeEnd} is next. */
+    // Of the change whose ChangeEnd is next.
     private List<AccountState> unfundedAccounts = new ArrayList<>();
+    private List<Integer> revokedMembers = new ArrayList<>();
 
     // The next pass over the accounts, and the position of the running one or -1.
     private long passTimeNs = StateMachine.NO_DEADLINE;
@@ -37,7 +41,8 @@ final class ReserveReviews {
 
     private long nowNs;
 
-    ReserveReviews(AccountStates accounts, CloseReserves reserves, MessageWriter writer) {
+    ReserveReviews(AccountStates accounts, CloseReserves reserves, ExemptCloses exemptCloses, MessageWriter writer) {
+        this.exemptCloses = exemptCloses;
         this.accounts = accounts;
         this.reserves = reserves;
         this.writer = writer;
@@ -63,8 +68,16 @@ final class ReserveReviews {
         }
     }
 
+    /** Follows the revocation of the exemption of {@code member}. */
+    void reviewMember(GatewayMember member) {
+        reviewAccounts(member.accounts);
+        if (exemptCloses.awaitsReview(member)) {
+            revokedMembers.add(member.index);
+        }
+    }
+
     void onChangeEnd(int sourceGroup, long changeNumber) {
-        if (unfundedAccounts.isEmpty()) {
+        if (unfundedAccounts.isEmpty() && revokedMembers.isEmpty()) {
             ExchangeSettings.acknowledgeChange(sourceGroup, changeNumber, writer);
             return;
         }
@@ -74,7 +87,8 @@ final class ReserveReviews {
                         .changeNumber(changeNumber)
                         .exceededLimitCount(0)
                         .complete(Flag.FALSE));
-        pendingAcks.add(new PendingAck(sourceGroup, changeNumber, unfundedAccounts));
+        pendingAcks.add(new PendingAck(sourceGroup, changeNumber, unfundedAccounts, revokedMembers));
+        revokedMembers = new ArrayList<>();
         unfundedAccounts = new ArrayList<>();
     }
 
@@ -102,7 +116,10 @@ final class ReserveReviews {
         for (int index = pendingAcks.size() - 1; index >= 0; index--) {
             PendingAck ack = pendingAcks.get(index);
             ack.unfundedAccounts().removeIf(account -> !reserves.awaitsFunding(account));
-            if (ack.unfundedAccounts().isEmpty()) {
+            ack.revokedMembers()
+                    .removeIf(
+                            member -> !exemptCloses.awaitsReview(Objects.requireNonNull(accounts.findMember(member))));
+            if (ack.unfundedAccounts().isEmpty() && ack.revokedMembers().isEmpty()) {
                 ExchangeSettings.acknowledgeChange(ack.group(), ack.changeNumber(), writer);
                 pendingAcks.remove(index);
             } else {
@@ -119,10 +136,12 @@ final class ReserveReviews {
         output.writeLong(passTimeNs);
         output.writeInt(nextAccountIndex);
         writeAccounts(output, unfundedAccounts);
+        Snapshots.writeEach(output, revokedMembers, output::writeInt);
         Snapshots.writeEach(output, pendingAcks, ack -> {
             output.writeInt(ack.group());
             output.writeLong(ack.changeNumber());
             writeAccounts(output, ack.unfundedAccounts());
+            Snapshots.writeEach(output, ack.revokedMembers(), output::writeInt);
         });
     }
 
@@ -135,12 +154,21 @@ final class ReserveReviews {
         passTimeNs = input.readLong();
         nextAccountIndex = input.readInt();
         unfundedAccounts = readAccounts(input);
+        revokedMembers = readMembers(input);
         Snapshots.readEach(
-                input, () -> pendingAcks.add(new PendingAck(input.readInt(), input.readLong(), readAccounts(input))));
+                input,
+                () -> pendingAcks.add(
+                        new PendingAck(input.readInt(), input.readLong(), readAccounts(input), readMembers(input))));
     }
 
     private static void writeAccounts(DataOutput output, List<AccountState> selectedAccounts) throws IOException {
         Snapshots.writeEach(output, selectedAccounts, account -> output.writeInt(account.index));
+    }
+
+    private static List<Integer> readMembers(DataInput input) throws IOException {
+        List<Integer> members = new ArrayList<>();
+        Snapshots.readEach(input, () -> members.add(input.readInt()));
+        return members;
     }
 
     private List<AccountState> readAccounts(DataInput input) throws IOException {

@@ -231,15 +231,46 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B113: a revocation leaves the loss of an exempt close unfunded",
-                withExceptions = AssertionError.class)
         void revocationEndsACloseWhoseLossIsNotFunded() {
             var close = createClose(X1, Side.SELL, 50, "50");
             assertSucceeds(createCommand(new Command.SetCloseExemption("M0", true)), close);
 
             assertSucceeds(createCommand(new Command.SetCloseExemption("M0", false)));
 
+            assertThat(describeEvents(close)).containsExactly("accepted 50", "cancelled 50 insufficient_funds");
+        }
+
+        @Test
+        void revocationKeepsTheClosesThatNeededNoExemption() {
+            var earlierClose = createClose(X1, Side.SELL, 10, "105");
+            var replacedClose = createClose(X1, Side.SELL, 10, "120");
+            var nearClose = createClose(X1, Side.SELL, 10, "120");
+            assertSucceeds(earlierClose, replacedClose, createMark("125"));
+            assertSucceeds(createCommand(new Command.SetCloseExemption("M0", true)), nearClose);
+            assertSucceeds(createReplace(replacedClose, 10, "50"));
+
+            assertSucceeds(createCommand(new Command.SetCloseExemption("M0", false)));
+
+            assertThat(describeEvents(earlierClose)).containsExactly("accepted 10");
+            assertThat(describeEvents(nearClose)).containsExactly("accepted 10");
+            assertThat(describeEvents(replacedClose)).endsWith("cancelled 10 insufficient_funds");
+        }
+
+        @Test
+        void revocationAwaitsTheEndOfAnUnfundedCloseAcrossAFailover() {
+            exchange.enableSnapshotChecks();
+            var close = createClose(X1, Side.SELL, 50, "50");
+            assertSucceeds(createCommand(new Command.SetCloseExemption("M0", true)), close);
+            exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
+
+            Call revocation = exchange.sendRequest(createCommand(new Command.SetCloseExemption("M0", false)));
+            runForMs(100);
+            exchange.getCluster().findLeader(0).orElseThrow().crashProcess();
+            runForMs(2_000);
+
+            assertThat(revocation.isAnswered()).isFalse();
+            healFaults();
+            assertThat(revocation.getReason()).isEqualTo(Reason.NONE);
             assertThat(describeEvents(close)).containsExactly("accepted 50", "cancelled 50 insufficient_funds");
         }
 

@@ -18,6 +18,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OpeningReserveTest extends ScriptedTest {
     private static final int Y = 1;
     private static final int SMALL = 2;
+    private static final int UNRELATED = 4;
 
     OpeningReserveTest() {
         super(createSpread());
@@ -57,6 +58,32 @@ class OpeningReserveTest extends ScriptedTest {
     }
 
     @Test
+    void openingOrderFreezesAnUpperBoundWhileFencedOrdersHaveNotEnded() {
+        fenceOrderOnUnreachableEngine();
+        var order = createBuy(0, 10, "100");
+
+        assertResponse(order, Reason.NONE);
+        assertResponse(createSell(0, 27, "101"), Reason.INSUFFICIENT_FUNDS);
+        assertThat(exchange.getFrozenFunds(MEMBER)).isGreaterThanOrEqualTo(3_800_00);
+        healFaults();
+        runForMs(1_000);
+
+        assertFunds("1000", "12000");
+        assertWithdrawable("9000");
+    }
+
+    @Test
+    void upperBoundEndsWithItsOrder() {
+        fenceOrderOnUnreachableEngine();
+        var order = createBuy(0, 10, "100");
+
+        assertResponse(order, Reason.NONE);
+        assertResponse(createCancel(order), Reason.NONE);
+
+        assertWithdrawable("10000");
+    }
+
+    @Test
     void autoCloseThatOpensKeepsTheIncreaseFrozen() {
         var order = createOrder(0, 0, Side.SELL, Effect.AUTO, 10, "100");
         assertSucceeds(createDeposit("100000"), order, createReplace(order, 101, "100"));
@@ -75,6 +102,16 @@ class OpeningReserveTest extends ScriptedTest {
         assertThat(exchange.getFrozenFunds(2)).isEqualTo(380_00);
     }
 
+    private void fenceOrderOnUnreachableEngine() {
+        assertSucceeds(createOrder(0, UNRELATED, Side.BUY, Effect.OPEN, 1, "100"));
+        exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+        exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+        runForMs(12_000);
+        exchange.getCluster().healFaults();
+        exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+        runForMs(3_000);
+    }
+
     private static Exchange createSpread() {
         ReferenceData referenceData = ReferenceData.builder()
                 .addProduct("P", "0.1", "0", 5_000, 5_000)
@@ -85,6 +122,8 @@ class OpeningReserveTest extends ScriptedTest {
                 .addProduct("S", "0.1", "0", 5_000, 5_000)
                 .addContract("SMALL", "R", 0, "10", "0.01", "100", "50", "150", "0", 1)
                 .addContract("LARGE", "S", 0, "30", "0.01", "100", "50", "150", "0", 1)
+                .addProduct("T", "0.1", "0", 5_000, 5_000)
+                .addContract("UNRELATED", "T", 1, "10", "0.01", "100", "50", "150", "0", 1)
                 .addSpread("P", 1, "Q", 1, "0.8")
                 .addSpread("R", 3, "S", 1, "0.8")
                 .addMember("M0", "22000")
