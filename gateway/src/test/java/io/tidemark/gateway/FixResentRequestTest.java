@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resent request is applied if it is new, ignored if it has been answered, and refused if that is unknown. */
 class FixResentRequestTest extends GatewayFixture {
@@ -17,6 +18,7 @@ class FixResentRequestTest extends GatewayFixture {
 
     private final FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
     private final String firstOrderTime = trader.formatTime(0);
+    private int settlementCount;
 
     @BeforeEach
     void fillFirstOrder() {
@@ -173,23 +175,110 @@ class FixResentRequestTest extends GatewayFixture {
                 .allMatch(message -> message.contains("|150=0|"));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "B97: an order that precedes a lost resend request makes the queued orders look old",
-            withExceptions = AssertionError.class)
-    void queuedOrderIsAppliedAlthoughTheFirstConnectionOfTheRestartAppliedALaterOne() {
+    @ParameterizedTest
+    @CsvSource({"1, false", "300, false", "1, true"})
+    void queuedOrderIsAppliedAlthoughTheFirstConnectionOfTheRestartAppliedALaterOne(
+            int queuedSeconds, boolean settlesBetweenConnections) {
         settleDay();
         String queueTime = trader.formatTime(0);
-        advanceTime(Duration.ofMillis(1));
+        advanceTime(Duration.ofSeconds(queuedSeconds));
+        runLedger();
         FixTestConnection interrupted = trader.reconnect().sendLogon("");
+        long earlySeqNum = interrupted.nextSeqNum;
+        String earlyTime = interrupted.formatTime(0);
         interrupted.sendOrder("early", 1, "100");
         interrupted.disconnect();
+        if (settlesBetweenConnections) {
+            settleDay();
+        }
 
         FixTestConnection next = interrupted.reconnect().sendLogon("");
         next.sendMessage("2", "7=1|16=0|");
         next.resendOrder(1, "queued", queueTime);
+        next.sendGapFill(2, earlySeqNum);
+        next.resendOrder(earlySeqNum, "early", earlyTime);
+        next.sendGapFill(earlySeqNum + 1, next.nextSeqNum);
+        next.sendOrder("last", 1, "100");
 
-        assertThat(next.readMessages()).last().asString().contains("|150=0|");
+        expectOnlyAccepts(next, "queued", "last");
+    }
+
+    /** All orders have the same time, so only their numbers tell which were applied. */
+    @Test
+    void restartThatIsInterruptedDuringItsResendAppliesEachOrderOnce() {
+        settleDay();
+        String queueTime = trader.formatTime(0);
+        FixTestConnection interrupted = trader.reconnect().sendLogon("");
+        long earlySeqNum = interrupted.nextSeqNum;
+        interrupted.sendMessage("D", "11=unsupported|59=1" + TERMS);
+        interrupted.sendMessage("2", "7=1|16=0|");
+        interrupted.resendOrder(1, "first", queueTime);
+        interrupted.disconnect();
+
+        FixTestConnection next = interrupted.reconnect().sendLogon("");
+        next.sendMessage("2", "7=1|16=0|");
+        next.resendOrder(1, "first", queueTime);
+        next.resendOrder(2, "second", queueTime);
+        next.sendGapFill(3, earlySeqNum);
+        next.resendOrder(earlySeqNum, "unsupported", queueTime);
+        next.sendGapFill(earlySeqNum + 1, next.nextSeqNum);
+        next.sendOrder("last", 1, "100");
+
+        expectOnlyAccepts(next, "second", "last");
+    }
+
+    /** The client has lost only its inbound number. Beyond 16 connections the gateway keeps just the time. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 40})
+    void clientThatHasNotRestartedRepeatsNoUnconfirmedOrderOfAnEarlierDay(int connectionCount) {
+        FixTestConnection connection = trader;
+        Map<Long, String> timesBySeqNum = new TreeMap<>(Map.of(2L, firstOrderTime));
+        for (int index = 0; index < connectionCount; index++) {
+            advanceTime(Duration.ofMillis(1));
+            connection = connection.reconnect().sendLogon("");
+            timesBySeqNum.put(connection.nextSeqNum, connection.formatTime(0));
+            connection.sendMessage("D", "11=rejected" + index + "|59=1" + TERMS);
+            connection.disconnect();
+        }
+        settleDay();
+
+        FixTestConnection next = connection.reconnect().sendLogon("");
+        next.sendMessage("2", "7=1|16=0|");
+        long seqNum = 1;
+        for (Map.Entry<Long, String> order : timesBySeqNum.entrySet()) {
+            next.sendGapFill(seqNum, order.getKey());
+            next.resendOrder(order.getKey(), "old" + order.getKey(), order.getValue());
+            seqNum = order.getKey() + 1;
+        }
+        next.sendGapFill(seqNum, next.nextSeqNum);
+        next.sendOrder("last", 1, "100");
+
+        assertThat(next.readMessages())
+                .filteredOn(message -> message.contains("|150=0|"))
+                .singleElement()
+                .asString()
+                .contains("|11=last|");
+    }
+
+    @Test
+    void confirmationDuringAResendLetsNoLaterOrderApplyTwice() {
+        settleDay();
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        long earlySeqNum = next.nextSeqNum;
+        next.sendMessage("D", "11=unsupported|59=1" + TERMS);
+        next.sendMessage("2", "7=1|16=0|");
+        String testRequestId = next.readMessages().stream()
+                .filter(message -> message.startsWith("35=1|"))
+                .map(message -> message.replaceAll(".*\\|112=(\\d+)\\|.*", "$1"))
+                .findAny()
+                .orElseThrow();
+        next.nextSeqNum = 1;
+
+        next.sendMessage("0", "112=" + testRequestId + "|");
+        next.sendGapFill(2, earlySeqNum);
+        next.resendOrder(earlySeqNum, "unsupported", next.formatTime(0));
+
+        next.expectMessages("35=j|379=unsupported");
     }
 
     @Test
@@ -291,6 +380,14 @@ class FixResentRequestTest extends GatewayFixture {
         next.expectMessages("35=j|379=a", "150=0|11=b");
     }
 
+    private static void expectOnlyAccepts(FixTestConnection connection, String... clOrdIds) {
+        assertThat(connection.readMessages())
+                .filteredOn(message -> message.matches("35=[83j]\\|.*") && !message.contains("|150=C|"))
+                .allMatch(message -> message.contains("|150=0|"))
+                .map(message -> message.replaceAll(".*\\|11=([^|]+)\\|.*", "$1"))
+                .containsExactly(clOrdIds);
+    }
+
     private void logOnOtherSessions(int count) {
         for (int index = 0; index < count; index++) {
             new FixTestConnection(this, MEMBER, "S" + index).logOn("").disconnect();
@@ -298,6 +395,6 @@ class FixResentRequestTest extends GatewayFixture {
     }
 
     private void settleDay() {
-        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(++settlementCount));
     }
 }

@@ -24,6 +24,7 @@ final class FixSession {
 
     final InboundSequence inbound = new InboundSequence();
     final Delivery delivery = new Delivery();
+    final AppliedRequests appliedRequests = new AppliedRequests(this::raiseResendCutoff);
     final MessageStore store;
 
     /** The unanswered ones, by request id. */
@@ -42,8 +43,7 @@ final class FixSession {
 
     // On the client's clock.
     long lastSendingTimeUs = NO_TIME;
-    long lastRequestTimeUs = NO_TIME;
-    private long lastRequestBeforeLogonUs = NO_TIME;
+    private long untimedRequestTimeAtLogonUs = NO_TIME;
 
     /** A resent request with no later {@code OrigSendingTime} may have been applied before, and is not applied. */
     long resendCutoffTimeUs = NO_TIME;
@@ -92,13 +92,19 @@ final class FixSession {
 
     /** Call this once {@link #lastSendingTimeUs} is that of the Logon. */
     void recordLogon() {
-        inbound.recordLogon();
-        lastRequestBeforeLogonUs = Math.max(lastRequestTimeUs, Math.min(maxUntimedRequestTimeUs, lastSendingTimeUs));
+        appliedRequests.closeRange();
+        untimedRequestTimeAtLogonUs = Math.min(maxUntimedRequestTimeUs, lastSendingTimeUs);
     }
 
-    /** Call this before the client is asked for numbers that the session may have applied before its Logon. */
+    /** Call this before the client is asked for numbers that the session may have applied. */
     void refuseEarlierRequests() {
-        raiseResendCutoff(lastRequestBeforeLogonUs);
+        appliedRequests.closeRange();
+        raiseResendCutoff(Math.max(appliedRequests.mergedTimeUs, untimedRequestTimeAtLogonUs));
+    }
+
+    /** From now on, a resent request is compared with those so far by its time alone. */
+    void mergeAppliedRequests() {
+        appliedRequests.mergeRanges(inbound.getExpectedSeqNum());
     }
 
     /** The next Logon below the expected number counts as a restart of the client's sequence. */
@@ -140,9 +146,9 @@ final class FixSession {
         output.writeLong(lastSendingTimeUs);
         output.writeLong(resendCutoffTimeUs);
         history.writeSnapshot(output);
-        output.writeLong(lastRequestTimeUs);
+        appliedRequests.writeSnapshot(output);
         output.writeLong(maxUntimedRequestTimeUs);
-        output.writeLong(lastRequestBeforeLogonUs);
+        output.writeLong(untimedRequestTimeAtLogonUs);
         output.writeLong(knownOutageCount);
         Snapshots.writeEach(output, massCancels.entrySet(), entry -> {
             output.writeLong(entry.getKey());
@@ -172,9 +178,9 @@ final class FixSession {
         session.resendCutoffTimeUs = input.readLong();
         session.history.readSnapshot(input);
         if (Snapshots.getVersion(input) >= 4) {
-            session.lastRequestTimeUs = input.readLong();
+            session.appliedRequests.readSnapshot(input);
             session.maxUntimedRequestTimeUs = input.readLong();
-            session.lastRequestBeforeLogonUs = input.readLong();
+            session.untimedRequestTimeAtLogonUs = input.readLong();
             session.knownOutageCount = input.readLong();
             Snapshots.readEach(
                     input,
@@ -184,11 +190,11 @@ final class FixSession {
             session.maxUntimedRequestTimeUs = Long.MAX_VALUE;
         } else {
             // Version 3 has whole seconds.
-            session.lastRequestTimeUs = getEndOfSecondUs(session.lastSendingTimeUs);
+            session.appliedRequests.mergedTimeUs = getEndOfSecondUs(session.lastSendingTimeUs);
             session.lastSendingTimeUs = TimeUnit.SECONDS.toMicros(session.lastSendingTimeUs);
             // A cutoff of 0 is the missing time of version 2.
             session.resendCutoffTimeUs = session.resendCutoffTimeUs == 0
-                    ? session.lastRequestTimeUs
+                    ? session.appliedRequests.mergedTimeUs
                     : getEndOfSecondUs(session.resendCutoffTimeUs);
         }
         return session;

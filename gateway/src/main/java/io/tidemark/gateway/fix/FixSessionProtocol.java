@@ -169,7 +169,6 @@ final class FixSessionProtocol {
         if (!isAppliedOnArrival(message)) {
             applyMessage(session, message);
         }
-        session.inbound.skipAppliedNumbers();
     }
 
     private void applyMessage(FixSession session, InboundMessage message) {
@@ -213,6 +212,7 @@ final class FixSessionProtocol {
         }
         if (delivery.firstUnsentSeqNum == 0) {
             delivery.confirmMessages(seqNum);
+            session.mergeAppliedRequests();
         } else {
             onUnsentMessageSkipped(session);
         }
@@ -256,15 +256,22 @@ final class FixSessionProtocol {
 
     /** Returns false for a resent request that may have been applied before, under another number or in a lost history. */
     private boolean admitRequest(FixSession session, InboundMessage request) throws InvalidFieldException {
+        AppliedRequests applied = session.appliedRequests;
+        long seqNum = session.inbound.getExpectedSeqNum() - 1;
+        long rangeTimeUs = applied.findRangeTimeUs(seqNum);
         boolean isResent = request.hasField(FIX44Tags.OrigSendingTime)
-                || (session.resendCutoffTimeUs != FixSession.NO_TIME && request.hasValue(FIX44Tags.PossDupFlag, "Y"));
+                || (Math.max(session.resendCutoffTimeUs, rangeTimeUs) != FixSession.NO_TIME
+                        && request.hasValue(FIX44Tags.PossDupFlag, "Y"));
         long timeUs = request.getEpochTimeUs(isResent ? FIX44Tags.OrigSendingTime : FIX44Tags.SendingTime);
+        if (isResent && timeUs <= rangeTimeUs) {
+            return false;
+        }
         if (!isResent || timeUs > session.resendCutoffTimeUs) {
-            session.lastRequestTimeUs = Math.max(session.lastRequestTimeUs, timeUs);
+            applied.addRequest(seqNum, timeUs);
             return true;
         }
-        boolean wasApplied = timeUs <= session.lastRequestTimeUs
-                && (session.lastRequestTimeUs - timeUs > MAX_CLOCK_STEP_US
+        boolean wasApplied = timeUs <= applied.mergedTimeUs
+                && (applied.mergedTimeUs - timeUs > MAX_CLOCK_STEP_US
                         || orderRequests.isKnownRequest(session, request));
         if (!wasApplied) {
             rejectType(

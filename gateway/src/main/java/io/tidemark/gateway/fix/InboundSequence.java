@@ -22,12 +22,6 @@ final class InboundSequence {
     private long progressSeqNum;
     private long progressTimeNs;
 
-    private long expectedSeqNumAtLogon;
-
-    // The numbers that were applied between the Logon and a rewind. The end is exclusive, and 0 if there are none.
-    private long firstAppliedSeqNum;
-    private long appliedEndSeqNum;
-
     long getExpectedSeqNum() {
         return expectedSeqNum;
     }
@@ -93,32 +87,14 @@ final class InboundSequence {
         return !waitingMessages.isEmpty();
     }
 
-    void recordLogon() {
-        expectedSeqNumAtLogon = expectedSeqNum;
-    }
-
-    /** Requests all numbers again, but applies none of those since the Logon twice. The waiting messages stay. */
+    /** Requests all numbers again. The waiting messages stay. */
     void rewindToFirstSeqNum() {
-        if (expectedSeqNum > expectedSeqNumAtLogon) {
-            firstAppliedSeqNum = expectedSeqNumAtLogon;
-            appliedEndSeqNum = expectedSeqNum;
-        }
         expectedSeqNum = 1;
         gapEndSeqNum = 0;
-        skipAppliedNumbers();
-    }
-
-    void skipAppliedNumbers() {
-        if (appliedEndSeqNum != 0 && expectedSeqNum >= firstAppliedSeqNum) {
-            expectedSeqNum = Math.max(expectedSeqNum, appliedEndSeqNum);
-            appliedEndSeqNum = 0;
-        }
     }
 
     void resetSequence() {
         expectedSeqNum = 1;
-        expectedSeqNumAtLogon = 1;
-        appliedEndSeqNum = 0;
         clearGap();
     }
 
@@ -134,7 +110,6 @@ final class InboundSequence {
         output.writeLong(gapEndSeqNum);
         output.writeLong(progressSeqNum);
         output.writeLong(progressTimeNs);
-        Snapshots.writeLongs(output, expectedSeqNumAtLogon, firstAppliedSeqNum, appliedEndSeqNum);
         output.writeInt(waitingMessages.size());
         for (Map.Entry<Long, byte[]> entry : waitingMessages.entrySet()) {
             output.writeLong(entry.getKey());
@@ -149,9 +124,6 @@ final class InboundSequence {
         if (Snapshots.getVersion(input) >= 4) {
             progressSeqNum = input.readLong();
             progressTimeNs = input.readLong();
-            expectedSeqNumAtLogon = input.readLong();
-            firstAppliedSeqNum = input.readLong();
-            appliedEndSeqNum = input.readLong();
         }
         Snapshots.readEach(input, () -> {
             long seqNum = input.readLong();

@@ -36,6 +36,7 @@ final class SequenceResets {
 
     /** {@code logonSeqNum} is the number of the client's Logon. */
     void resetInboundSequence(FixSession session, long logonSeqNum) {
+        session.mergeAppliedRequests();
         session.inbound.resetSequence();
         recordSequenceStart(session);
         if (logonSeqNum == 1) {

@@ -284,7 +284,8 @@ final class SessionTable {
                 .limit(excessCount)
                 .collect(Collectors.toSet());
         for (FixSession session : removedSessions) {
-            session.raiseResendCutoff(Math.max(session.lastRequestTimeUs, session.maxUntimedRequestTimeUs));
+            session.mergeAppliedRequests();
+            session.raiseResendCutoff(Math.max(session.appliedRequests.mergedTimeUs, session.maxUntimedRequestTimeUs));
             resendCutoffTimesUs.merge(session.member, session.resendCutoffTimeUs, Math::max);
         }
         historyOwners.removeAll(removedSessions);
