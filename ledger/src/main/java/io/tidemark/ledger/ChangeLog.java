@@ -196,6 +196,8 @@ final class ChangeLog {
         lastTimeUs = input.readLong();
         if (Snapshots.getVersion(input) >= 4) {
             Snapshots.readEach(input, () -> markKeys.addLast(input.readUTF()));
+        } else {
+            shard.settings.getTokenRegistry().recordInheritedTokens(lastTimeUs);
         }
         otherKeys.addAll(commandsByKey.keySet());
         otherKeys.removeAll(Set.copyOf(markKeys));

@@ -1,5 +1,8 @@
 package io.tidemark.server;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.protocol.admin.InheritedTokens;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.RevocationFile;
@@ -8,6 +11,7 @@ import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -16,6 +20,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CredentialsReloader implements Poller {
     private static final long CHECK_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final int MAX_READ_ATTEMPTS = 30;
 
     private record Reload(NodeCredentials credentials, TokenEdits edits) {}
 
@@ -35,6 +41,7 @@ final class CredentialsReloader implements Poller {
     private final Worker worker;
     private long nextCheckNs;
     private long recordedVersion;
+    private InheritedTokens recordedTokens = InheritedTokens.NONE;
 
     // Only the worker uses these.
     private Map<String, Object> previousAttributes = Map.of();
@@ -57,6 +64,11 @@ final class CredentialsReloader implements Poller {
             recordedVersion = authenticator.getVersion();
             List<String> hashes = authenticator.listRevokedHashes();
             worker.background().execute(() -> recordRevocations(hashes, /* isRetry= */ false));
+            InheritedTokens inherited = authenticator.getInheritedTokens();
+            if (!inherited.equals(recordedTokens)) {
+                recordedTokens = inherited;
+                worker.submit(() -> recordInheritedTokens(inherited), authenticator::revokeHashes);
+            }
         }
         if (nowNs >= nextCheckNs) {
             nextCheckNs = NO_DEADLINE;
@@ -69,14 +81,43 @@ final class CredentialsReloader implements Poller {
         return nextCheckNs;
     }
 
-    /** Reads {@code file} unless it has changed within the last interval, because it may then be partly written. Blocks. */
+    /** Reads {@code file} once it has been unchanged for one interval, because it may be partly written until then. Blocks. */
     static NodeCredentials readCompleteFile(Path file) throws IOException {
-        NodeCredentials credentials = NodeCredentials.read(file);
-        Instant changeTime = ((FileTime) Files.getAttribute(file, "unix:ctime")).toInstant();
-        if (Duration.between(changeTime, Instant.now()).abs().compareTo(Duration.ofNanos(CHECK_INTERVAL_NS)) < 0) {
-            throw new IOException(file + " is being edited");
+        for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
+            Map<String, Object> attributes = readAttributes(file);
+            Instant changeTime = ((FileTime) requireNonNull(attributes.get("ctime"))).toInstant();
+            Duration age = Duration.between(changeTime, Instant.now());
+            if (age.compareTo(Duration.ofNanos(CHECK_INTERVAL_NS)) < 0) {
+                sleep(CHECK_INTERVAL_NS - (age.isNegative() ? 0 : age.toNanos()));
+            }
+            if (attributes.equals(readAttributes(file))) {
+                NodeCredentials credentials = NodeCredentials.read(file);
+                if (attributes.equals(readAttributes(file))) {
+                    return credentials;
+                }
+            }
         }
-        return credentials;
+        throw new IOException(file + " has changed during each of " + MAX_READ_ATTEMPTS + " attempts to read it");
+    }
+
+    private static void sleep(long durationNs) throws InterruptedIOException {
+        try {
+            TimeUnit.NANOSECONDS.sleep(durationNs);
+        } catch (InterruptedException interrupt) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for the credentials file");
+        }
+    }
+
+    /** Returns the hashes of {@code tokens} that the data of a later time has replaced. */
+    private Set<String> recordInheritedTokens(InheritedTokens tokens) {
+        try {
+            return revocationFile.addInheritedTokens(tokens);
+        } catch (IOException e) {
+            LoggerFactory.getLogger(CredentialsReloader.class)
+                    .warn("cannot record the earlier release's tokens for a restore: {}", e.toString());
+            return Set.of();
+        }
     }
 
     private void recordRevocations(List<String> hashes, boolean isRetry) {
@@ -100,14 +141,14 @@ final class CredentialsReloader implements Poller {
      */
     private Optional<Reload> readIfModified() {
         try {
-            Map<String, Object> attributes = readAttributes();
+            Map<String, Object> attributes = readAttributes(file);
             boolean isStable = attributes.equals(previousAttributes);
             previousAttributes = attributes;
             if (!isStable || attributes.equals(loadedAttributes)) {
                 return Optional.empty();
             }
             NodeCredentials credentials = NodeCredentials.read(file);
-            if (!attributes.equals(readAttributes())) {
+            if (!attributes.equals(readAttributes(file))) {
                 return Optional.empty();
             }
             TokenEdits edits = TokenEdits.recordCredentials(credentials, dataDirectory)
@@ -126,7 +167,7 @@ final class CredentialsReloader implements Poller {
     }
 
     /** Unlike the modification time, the change time cannot be preserved by a copy. */
-    private Map<String, Object> readAttributes() throws IOException {
+    private static Map<String, Object> readAttributes(Path file) throws IOException {
         return Files.readAttributes(file, "unix:ino,size,ctime");
     }
 }

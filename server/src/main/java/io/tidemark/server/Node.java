@@ -179,7 +179,7 @@ public final class Node implements AutoCloseable {
         OpeningAllocation opening = NodeSettings.createOpeningAllocation(topology, exchange);
         var memory = new MemoryBudget(topology, config, exchange, MemoryBudget.readOldGenerationLimit());
         InputBudget inputBudget = memory.createInputBudget();
-        NodeCredentials credentials = NodeCredentials.read(topology.nodeCredentialsFile());
+        NodeCredentials credentials = CredentialsReloader.readCompleteFile(topology.nodeCredentialsFile());
         var addresses = new CurrentAddresses(topology);
         resources.add(new AddressRefresher(addresses, new AddressProbe(tlsContext)));
         return new ProcessContext(

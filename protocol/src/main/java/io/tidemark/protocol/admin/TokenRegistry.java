@@ -31,6 +31,7 @@ public final class TokenRegistry {
     private final Map<String, Boolean> isRevokedByHash = new TreeMap<>();
     private final Map<Integer, String> hashesByMember = new TreeMap<>();
     private final Map<String, SortedSet<Integer>> membersByHash = new TreeMap<>();
+    private InheritedTokens inheritedTokens = InheritedTokens.NONE;
     private long changeCount;
 
     public static byte[] encodeCommand(String tokenHash, boolean isRevoked) {
@@ -81,6 +82,15 @@ public final class TokenRegistry {
         return List.copyOf(membersByHash.getOrDefault(tokenHash, Collections.emptySortedSet()));
     }
 
+    /** Call this after reading a snapshot of version 3, whose latest change has {@code changeTimeUs}. */
+    public void recordInheritedTokens(long changeTimeUs) {
+        inheritedTokens = new InheritedTokens(changeTimeUs, new TreeMap<>(hashesByMember));
+    }
+
+    public InheritedTokens getInheritedTokens() {
+        return inheritedTokens;
+    }
+
     public List<String> listRevokedHashes() {
         return isRevokedByHash.keySet().stream().filter(this::isRevoked).toList();
     }
@@ -108,14 +118,25 @@ public final class TokenRegistry {
             output.writeUTF(entry.getKey());
             output.writeBoolean(entry.getValue());
         });
-        Snapshots.writeEach(output, hashesByMember.entrySet(), entry -> {
-            output.writeInt(entry.getKey());
-            output.writeUTF(entry.getValue());
-        });
+        writeHashes(output, hashesByMember);
+        writeHashes(output, inheritedTokens.hashesByMember());
+        output.writeLong(inheritedTokens.changeTimeUs());
     }
 
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> isRevokedByHash.put(input.readUTF(), input.readBoolean()));
         Snapshots.readEach(input, () -> setMemberHash(input.readInt(), input.readUTF()));
+        if (Snapshots.getVersion(input) >= 4) {
+            Map<Integer, String> inheritedHashes = new TreeMap<>();
+            Snapshots.readEach(input, () -> inheritedHashes.put(input.readInt(), input.readUTF()));
+            inheritedTokens = new InheritedTokens(input.readLong(), inheritedHashes);
+        }
+    }
+
+    private static void writeHashes(DataOutput output, Map<Integer, String> hashesByMember) throws IOException {
+        Snapshots.writeEach(output, hashesByMember.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeUTF(entry.getValue());
+        });
     }
 }

@@ -5,10 +5,12 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
+import io.tidemark.protocol.admin.InheritedTokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -23,6 +25,8 @@ public final class RevocationFile {
     public static final String FILE_NAME = "revoked-tokens";
 
     private static final Pattern LINE = Pattern.compile("(?m)^[0-9a-f]{64}$");
+    private static final Pattern INHERITED_LINE =
+            Pattern.compile("(?m)^inherited (-?[0-9]{1,18}) ([0-9]{1,9}) ([0-9a-f]{64})$");
 
     private final Path file;
 
@@ -38,17 +42,43 @@ public final class RevocationFile {
     }
 
     public synchronized Set<String> readHashes() throws IOException {
-        String text = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
-        return LINE.matcher(text).results().map(MatchResult::group).collect(Collectors.toSet());
+        return LINE.matcher(readText()).results().map(MatchResult::group).collect(Collectors.toSet());
     }
 
     public synchronized void addHashes(Collection<String> hashes) throws IOException {
-        Set<String> recordedHashes = readHashes();
-        String lines =
-                hashes.stream().filter(hash -> !recordedHashes.contains(hash)).collect(Collectors.joining("\n"));
-        if (!lines.isEmpty()) {
+        appendMissingLines(hashes);
+    }
+
+    /**
+     * Records {@code tokens}. Revokes and returns those of them whose member had another token in data of a later time, which
+     * shows that {@code tokens} come from an older backup.
+     */
+    public synchronized Set<String> addInheritedTokens(InheritedTokens tokens) throws IOException {
+        Set<String> replacedHashes = new HashSet<>();
+        INHERITED_LINE.matcher(readText()).results().forEach(line -> {
+            String hash = tokens.hashesByMember().get(Integer.parseInt(line.group(2)));
+            if (hash != null && !hash.equals(line.group(3)) && Long.parseLong(line.group(1)) > tokens.changeTimeUs()) {
+                replacedHashes.add(hash);
+            }
+        });
+        Set<String> lines = new HashSet<>(replacedHashes);
+        tokens.hashesByMember()
+                .forEach((member, hash) -> lines.add("inherited " + tokens.changeTimeUs() + " " + member + " " + hash));
+        appendMissingLines(lines);
+        return replacedHashes;
+    }
+
+    private String readText() throws IOException {
+        return Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+    }
+
+    private void appendMissingLines(Collection<String> lines) throws IOException {
+        Set<String> recordedLines = readText().lines().collect(Collectors.toSet());
+        String text =
+                lines.stream().filter(line -> !recordedLines.contains(line)).collect(Collectors.joining("\n"));
+        if (!text.isEmpty()) {
             // The first newline ends a line that a crash has truncated.
-            Files.writeString(file, "\n" + lines + "\n", ISO_8859_1, CREATE, APPEND, SYNC);
+            Files.writeString(file, "\n" + text + "\n", ISO_8859_1, CREATE, APPEND, SYNC);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.server.connection;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.admin.InheritedTokens;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.wire.ErrorCode;
@@ -14,6 +15,7 @@ import io.tidemark.server.session.RoleService;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class Authenticator {
     private final RoleService service;
     private final String apiMarkerHash;
     private NodeCredentials credentials;
+    private TokenEdits edits;
     private TokenReplicator replicator;
     private @Nullable TokenRegistry observedRegistry;
     private long observedChangeCount;
@@ -35,6 +38,7 @@ public final class Authenticator {
 
     public Authenticator(NodeCredentials credentials, TokenEdits edits, RoleService service) {
         this.credentials = credentials;
+        this.edits = edits;
         this.service = service;
         apiMarkerHash = Tokens.hashToken(credentials.getApiMarker());
         replicator = new TokenReplicator(service, credentials, edits);
@@ -42,8 +46,18 @@ public final class Authenticator {
 
     public void setCredentials(NodeCredentials credentials, TokenEdits edits) {
         this.credentials = credentials;
+        this.edits = edits;
         replicator = new TokenReplicator(service, credentials, edits);
         version++;
+    }
+
+    public void revokeHashes(Set<String> hashes) {
+        setCredentials(credentials, edits.addRemovedHashes(hashes));
+    }
+
+    /** Only shard 0 has any, because it applies each command first. */
+    public InheritedTokens getInheritedTokens() {
+        return service.isAuthority() ? service.getView().getTokenRegistry().getInheritedTokens() : InheritedTokens.NONE;
     }
 
     /** Returns a positive number that changes whenever a token may have become invalid. Does not allocate. */

@@ -5,6 +5,7 @@ import static io.tidemark.systemtests.compatibility.LoadedExchange.OPENING_CASH;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeProcess;
@@ -12,6 +13,8 @@ import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.OrderEvent;
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.core.NodeProbe;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.core.SessionRefusedException;
@@ -22,12 +25,15 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.RevocationFile;
+import io.tidemark.server.config.Tokens;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
@@ -40,6 +46,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Scanner;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -85,6 +92,36 @@ class UpgradeTest {
                     .as("the replaced token")
                     .isInstanceOf(SessionRefusedException.class);
             assertThat(cluster.runCommand("audit").assertSuccess()).doesNotContain("in transit");
+        }
+    }
+
+    /** The edited line stands for the upgrade of later data, in which the earlier release had replaced the token again. */
+    @Test
+    void restoredBackupOfAnEarlierReleaseRevivesNoReplacedToken(@TempDir Path workDirectory) throws Exception {
+        Path fixture = listFixtures().get(0);
+        String hash = Tokens.hashToken(LoadedExchange.REPLACED_TOKEN);
+        Path upgradedFile = workDirectory.resolve("upgraded").resolve(RevocationFile.FILE_NAME);
+        try (var cluster = new TestCluster(Fixtures.restoreCluster(fixture, workDirectory.resolve("upgraded")))) {
+            cluster.startMissingNodes();
+            TestCluster.waitUntil(
+                    "the token is recorded",
+                    () -> Files.readString(upgradedFile).contains(hash));
+        }
+
+        try (var cluster = new TestCluster(Fixtures.restoreCluster(fixture, workDirectory.resolve("restored")))) {
+            Files.writeString(
+                    cluster.getDirectory().path().resolve(RevocationFile.FILE_NAME),
+                    Files.readString(upgradedFile)
+                            .replace("inherited ", "inherited 1")
+                            .replace(hash, Tokens.hashToken("later-token")));
+            cluster.startMissingNodes();
+
+            ClientConfig config = cluster.createOperatorConfig().withTokens(List.of(LoadedExchange.REPLACED_TOKEN));
+            TestCluster.waitUntil(
+                    "every replica refuses the token",
+                    () -> catchThrowable(() -> NodeProbe.fetchDirectory(config))
+                                    instanceof SessionRefusedException refusal
+                            && refusal.getErrorCode() == ErrorCode.AUTHENTICATION_FAILED);
         }
     }
 
