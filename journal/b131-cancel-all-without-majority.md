@@ -5,5 +5,10 @@ Found by a tester, a model. B22's fix made the last replica of a gateway refuse 
 **Fix, for HTTP.** That route and the node's own API session accept a token that is valid in the replica's state, because each engine's leader checks it again.
 `CancelWithoutMajorityTest` shows it.
 
-**What remains.** A new Java client whose seeds are all in that group cannot connect. Its logon would also accept a replaced token, and never wrongly accepting wins. A seed in any other group works.
-The tester's script `cancel_all_refused_without_gateway_majority` still fails for that half.
+**Fix, for the Java client.** A new client whose seeds were all in that group could not connect. Accepting its logon would also accept a replaced token. Instead the refusal now lists the other groups' replicas
+(`ProtocolError.alternateSeeds`), and the client asks those for the directory, 12 at a time. The other two tests of `CancelWithoutMajorityTest` failed before. The tester's script `cancel_all_refused_without_gateway_majority` passes.
+
+**Cost.** Such a connect takes 2 s longer. The addresses go to any logon, because the replica cannot know a token that was set since it lost its majority.
+
+**Limit.** Released clients ignore the field, and need a seed in another group. *Not built:* the replica could have another group check the token. Every client of the lost gateway retries all the time, so that would
+load the healthy groups during an outage.

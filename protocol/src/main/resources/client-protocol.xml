@@ -236,6 +236,8 @@
   <sbe:message name="ProtocolError" id="22">
     <field name="errorCode" id="1" type="ErrorCode"/>
     <data name="text" id="2" type="Text"/>
+    <!-- If the replica cannot check the token: the other groups' replicas, as host:port with commas between. Otherwise empty. -->
+    <data name="alternateSeeds" id="3" type="Text" sinceVersion="4"/>
   </sbe:message>
 
   <!-- A query or an operator's command, to a group's leader. Answered by one AdminReply. -->

@@ -26,7 +26,7 @@ final class DirectoryCache {
     DirectoryCache(ClientConfig config, boolean omitsAccounts) throws IOException {
         this.config = config;
         this.omitsAccounts = omitsAccounts;
-        directory = NodeProbe.fetchDirectory(config, config.seeds(), status -> true, omitsAccounts);
+        directory = NodeProbe.fetchDirectory(config, omitsAccounts);
     }
 
     Directory getDirectory() {

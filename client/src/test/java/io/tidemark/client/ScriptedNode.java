@@ -139,7 +139,8 @@ final class ScriptedNode implements AutoCloseable {
                     Messages.encode(
                             new ProtocolErrorEncoder(),
                             error -> error.errorCode(ErrorCode.AUTHENTICATION_FAILED)
-                                    .text("invalid token")));
+                                    .text("invalid token")
+                                    .alternateSeeds("")));
         }
     }
 

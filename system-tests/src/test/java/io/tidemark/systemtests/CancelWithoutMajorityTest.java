@@ -1,12 +1,15 @@
 package io.tidemark.systemtests;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.MemberClient;
 import io.tidemark.client.core.ClientConfig;
-import io.tidemark.client.core.NodeProbe;
+import io.tidemark.client.core.SessionRefusedException;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,7 +17,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CancelWithoutMajorityTest {
     private static final Exchange EXCHANGE = new Exchange(ReferenceData.builder()
@@ -50,15 +52,22 @@ class CancelWithoutMajorityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B131: a replica without a majority gives a member no directory",
-            withExceptions = AssertionError.class)
-    void lastReplicaOfAGatewayServesAsAMembersSeed() {
+    void lastReplicaOfAGatewayServesAsAMembersSeed() throws Exception {
         var config = ClientConfig.create(
                 lastReplica.address(), cluster.createMemberConfig("M").tokens().get(0));
 
-        assertThatCode(() ->
-                        NodeProbe.fetchDirectory(config, config.seeds(), status -> true, /* omitsAccounts= */ true))
-                .doesNotThrowAnyException();
+        try (var client = MemberClient.connect(config, event -> {})) {
+            assertThat(client.cancelAtEngines("M", null)).succeedsWithin(TestCluster.TIMEOUT);
+        }
+    }
+
+    @Test
+    void invalidTokenIsRefusedByTheGroupThatTheLastReplicaNames() {
+        var config = ClientConfig.create(lastReplica.address(), "invalid-token");
+
+        assertThatThrownBy(() -> MemberClient.connect(config, event -> {}))
+                .isInstanceOfSatisfying(
+                        SessionRefusedException.class,
+                        refusal -> assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
     }
 }

@@ -4,6 +4,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryDecoder;
 import io.tidemark.protocol.wire.DirectoryRequestEncoder;
+import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.HandoverRequestEncoder;
 import io.tidemark.protocol.wire.NodeStatusDecoder;
 import java.io.Closeable;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Blocking queries of individual nodes, all in parallel, so that a paused node costs one timeout. Not thread-safe. */
 public final class NodeProbe implements Closeable {
+    /** A large cluster has hundreds of replicas, and all members may be connecting at once. */
+    private static final int SEED_BATCH_SIZE = 4 * Directory.REPLICA_COUNT;
+
     private final ClientConfig config;
     private final Selector selector = Selector.open();
     private final List<ProbedNode> nodes;
@@ -37,7 +41,30 @@ public final class NodeProbe implements Closeable {
 
     /** Returns the directory of the first seed that answers. */
     public static Directory fetchDirectory(ClientConfig config) throws IOException {
-        return fetchDirectory(config, config.seeds(), status -> true, /* omitsAccounts= */ false);
+        return fetchDirectory(config, /* omitsAccounts= */ false);
+    }
+
+    /** If no seed can check the token, asks the other groups that a seed has named. */
+    public static Directory fetchDirectory(ClientConfig config, boolean omitsAccounts) throws IOException {
+        try {
+            return fetchDirectory(config, config.seeds(), status -> true, omitsAccounts);
+        } catch (SessionRefusedException refusal) {
+            List<Endpoint> seeds = refusal.listAlternateSeeds();
+            long deadlineNs = System.nanoTime() + config.requestTimeout().toNanos();
+            for (int first = 0; first < seeds.size() && System.nanoTime() - deadlineNs < 0; first += SEED_BATCH_SIZE) {
+                List<Endpoint> batch = seeds.subList(first, Math.min(seeds.size(), first + SEED_BATCH_SIZE));
+                try {
+                    return fetchDirectory(config, batch, status -> true, omitsAccounts);
+                } catch (SessionRefusedException | ConnectException error) {
+                    if (error instanceof SessionRefusedException other
+                            && other.getErrorCode() != ErrorCode.LIMIT_EXCEEDED) {
+                        throw other;
+                    }
+                    refusal.addSuppressed(error);
+                }
+            }
+            throw refusal;
+        }
     }
 
     /** Returns the directory of the first of {@code endpoints} whose status satisfies {@code isEligible}. */

@@ -138,12 +138,16 @@ public final class ClientConnection implements FrameHandler, Poller {
 
     /** Sends a {@code ProtocolError}, and ignores all further frames. Only the first call has an effect. */
     public void closeWithError(ErrorCode errorCode, String message) {
+        closeWithError(errorCode, message, /* alternateSeeds= */ "");
+    }
+
+    private void closeWithError(ErrorCode errorCode, String message, String alternateSeeds) {
         if (!isClosing()) {
             onDisconnected();
             registry.recordProtocolError(remoteAddress, message);
             output.sendReply(Messages.encode(
                     new ProtocolErrorEncoder(),
-                    error -> error.errorCode(errorCode).text(message)));
+                    error -> error.errorCode(errorCode).text(message).alternateSeeds(alternateSeeds)));
         }
     }
 
@@ -174,7 +178,9 @@ public final class ClientConnection implements FrameHandler, Poller {
         }
         if (!confirmation.join()) {
             // Released clients know no other code after which they connect again later.
-            throw new ProtocolViolationException(ErrorCode.LIMIT_EXCEEDED, Authenticator.UNCONFIRMED_MESSAGE);
+            closeWithError(
+                    ErrorCode.LIMIT_EXCEEDED, Authenticator.UNCONFIRMED_MESSAGE, registry.formatAlternateSeeds());
+            return true;
         }
         authenticated = registry.logOn(this, output, LogonParser.parseTokens(buffer, offset, length));
         return true;

@@ -1,6 +1,7 @@
 package io.tidemark.server.connection;
 
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonAcceptedEncoder;
@@ -26,6 +27,8 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -112,6 +115,15 @@ public final class ClientRegistry implements Poller {
 
     CompletableFuture<Boolean> confirmState(List<String> tokens) {
         return authenticator.confirmState(tokens);
+    }
+
+    /** Returns the addresses of the other groups' replicas, those of the shards and engines first. */
+    String formatAlternateSeeds() {
+        List<Endpoint> endpoints = addresses.listAddresses();
+        return IntStream.iterate(endpoints.size() - 1, other -> other >= 0, other -> other - 1)
+                .filter(other -> ReplicaIds.getGroup(other) != ReplicaIds.getGroup(node))
+                .mapToObj(other -> endpoints.get(other).toString())
+                .collect(Collectors.joining(","));
     }
 
     /** Authenticates {@code tokens}, applies the connection limits and sends {@code LogonAccepted}. */
