@@ -28,5 +28,5 @@ trades do not drag the other months. The marks remain a function of the set of e
 trade without a basis now has a message of its own, 4 bytes shorter than before.
 
 **Cost.** A trade outside the lead takes 20 more bytes in the feed, a retained trade 64 bytes of memory instead of 48, and a lead trade is also added to its product's
-window. The verifier cannot compute a final mark if the lead may have changed between two traded contracts, and then needs closing marks, as it did
-for most histories with two traded contracts. Its range of possible marks ignores a basis.
+window. The verifier replays a product that traded on one engine (`MarkReplay`). If the lead may have changed between two engines, a history does not show what each
+had heard, so it needs closing marks, as it did for most histories with two traded contracts. Its range of possible marks ignores a basis.

@@ -263,6 +263,7 @@
   <!-- Shard 0 rolls out an operator's change as messages 143 to 146 or a SetMark, followed by a ChangeEnd. -->
   <sbe:message name="ReferenceChange" id="143">
     <field name="updateCount" id="1" type="int32"/>
+    <field name="limitVersion" id="3" type="int32" sinceVersion="4" description="Numbers the day's changes of price limits, from 1"/>
     <data name="updates" id="2" type="Bytes" description="Each ReferenceUpdate in its binary form"/>
   </sbe:message>
 
@@ -340,6 +341,8 @@
     <field name="contract" id="5" type="int32"/>
     <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
     <field name="commandStamp" id="7" type="int64" sinceVersion="4" description="Orders the anchors of a contract. That of its CommandMark, or else the stamp"/>
+    <field name="impliedPrice" id="8" type="int64" sinceVersion="4" description="By the lead's mark, at the time of an operator's mark. Otherwise the price"/>
+    <field name="revision" id="9" type="int32" sinceVersion="4" description="Counts the computations of impliedPrice. It is 0 unless an operator set the mark"/>
   </sbe:message>
 
   <!-- Shard 0 to engine: the mark of one contract by an operator's command. -->
@@ -360,7 +363,7 @@
     <field name="impliedPrice" id="7" type="int64" sinceVersion="3" description="By the lead trades, at the time of the trade. Unused for a lead trade"/>
     <field name="basis" id="8" type="int64" sinceVersion="4" description="The part of the price that implies nothing for other contracts"/>
     <field name="basisAnchorStamp" id="9" type="int64" sinceVersion="4" description="Of the contract's anchor at its engine's latest trade. Any other anchor resets the basis"/>
-    <field name="limitVersion" id="10" type="int32" sinceVersion="4" description="For a lead trade, the number of the day's changes that widened limits in the product. Otherwise -1"/>
+    <field name="limitVersion" id="10" type="int32" sinceVersion="4" description="For a lead trade, that of the latest ReferenceChange that widened limits in the product. Otherwise -1"/>
   </sbe:message>
 
   <!-- The short form of a MarkTrade for a lead trade without a basis, which most trades are. -->
@@ -372,6 +375,22 @@
     <field name="contract" id="5" type="int32"/>
     <field name="quantity" id="6" type="int32"/>
     <field name="limitVersion" id="7" type="int32"/>
+  </sbe:message>
+
+  <!-- On the same routes, behind the contract's trades: an open interest that no trade carries. Only the contract's engine sets it. -->
+  <sbe:message name="OpenInterest" id="279" sinceVersion="4">
+    <field name="stamp" id="1" type="int64"/>
+    <field name="openInterest" id="2" type="int64"/>
+    <field name="contract" id="3" type="int32"/>
+  </sbe:message>
+
+  <!-- On the same routes: the latest period in which the contract's open interest was at least a level. -->
+  <sbe:message name="OpenInterestLevel" id="370" sinceVersion="4">
+    <field name="startStamp" id="1" type="int64"/>
+    <field name="endStamp" id="2" type="int64" description="The maximum value while the period lasts"/>
+    <field name="price" id="3" type="int64" description="Of the contract, at the start"/>
+    <field name="contract" id="4" type="int32"/>
+    <field name="level" id="5" type="int32"/>
   </sbe:message>
 
   <!-- Sent by a shard of release 0.3.0 after its upgrade. The engine ignores it, because it recounts the open interest. -->

@@ -83,7 +83,7 @@ final class DayCloser {
         List<Contract> contracts = settings.getReferenceData().getContracts();
         for (int contract = 0; contract < contracts.size(); contract++) {
             if (contracts.get(contract).engine() == engine) {
-                marks.recordOperatorMark(contract, contracts.get(contract).settlementPrice());
+                marks.recordSettlementPrice(contract, contracts.get(contract).settlementPrice());
             }
         }
         marks.sendAllToShards();

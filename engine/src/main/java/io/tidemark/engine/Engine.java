@@ -51,6 +51,8 @@ import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OpenInterestDecoder;
+import io.tidemark.protocol.wire.OpenInterestLevelDecoder;
 import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
@@ -320,7 +322,15 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case CancelNoticeAckDecoder.TEMPLATE_ID ->
                 directCancels.onNoticeAcknowledged(
                         sourceGroup, Messages.wrapDecoder(new CancelNoticeAckDecoder(), buffer, offset));
-            case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID -> marks.onRemoteTrade(buffer, offset);
+            case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID, OpenInterestLevelDecoder.TEMPLATE_ID ->
+                marks.onRemoteTrade(buffer, offset);
+            case OpenInterestDecoder.TEMPLATE_ID -> {
+                int contract = Messages.wrapDecoder(new OpenInterestDecoder(), buffer, offset)
+                        .contract();
+                if (!deferIfUnlisted(contract, sourceGroup, buffer, offset)) {
+                    marks.onRemoteTrade(buffer, offset);
+                }
+            }
             case MarkAnchorDecoder.TEMPLATE_ID -> {
                 if (!deferIfUnlisted(
                         Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset)
@@ -470,7 +480,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 if (updates.stream().anyMatch(ReferenceUpdate.SetMarginRate.class::isInstance)) {
                     cancels.anticipateTopUps();
                 }
-                marks.onReferenceChange(updates);
+                marks.onReferenceChange(updates, ExchangeSettings.decodeLimitVersion(buffer, offset));
                 earlyMarks.releaseMessages(getReferenceData().getContractCount(), this::dispatchMessage);
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {

@@ -123,6 +123,11 @@ final class MarkFeed {
         firstUnsentStamps[product] = Math.min(firstUnsentStamps[product], stamp);
     }
 
+    /** Makes the next publication to each group include all that affects a mark. */
+    void resendAll() {
+        IntStream.of(subscribers).forEach(skippedGroups::set);
+    }
+
     /** Returns the number of this engine's trades and anchors, sent or not. */
     long getMarkCount() {
         return markCount;

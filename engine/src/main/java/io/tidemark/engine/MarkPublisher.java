@@ -78,6 +78,9 @@ final class MarkPublisher {
     private boolean hasOperatorMark;
     private boolean hasLargeMove;
 
+    /** The products in which the lead's mark may have changed since an anchor of this engine's contracts was measured against it. */
+    private final BitSet unrevisedProducts = new BitSet();
+
     MarkPublisher(
             int engine,
             GroupLayout layout,
@@ -103,6 +106,7 @@ final class MarkPublisher {
         feed.beginEntry(entryWallTimeUs);
         if (isRecountDue) {
             isRecountDue = false;
+            confirmTrades();
             recount.sendQueries(openInterests);
         }
     }
@@ -122,6 +126,7 @@ final class MarkPublisher {
         if (!MarkCalculator.areIndependent(data, maker.getAccount(), taker.getAccount())) {
             return;
         }
+        reviseAnchors(Long.MAX_VALUE);
         calculator.recordTrade(
                 contract, closedDay, feed.registerEvent(contract), price, quantity, openInterests[contract]);
         changedProducts.set(events.getProduct(contract));
@@ -135,51 +140,116 @@ final class MarkPublisher {
         calculator.beginDay(referenceData.get());
     }
 
+    void recordSettlementPrice(int contract, long price) {
+        long stamp = feed.registerEvent(contract);
+        events.setAnchor(contract, beginAnchor(contract, price, stamp, stamp));
+    }
+
     void recordOperatorMark(int contract, long price) {
         long stamp = feed.registerEvent(contract);
-        setAnchor(contract, price, stamp, stamp);
+        calculator.recordOperatorMark(contract, beginAnchor(contract, price, stamp, stamp));
     }
 
     /** Has no effect if the anchor of a later command has already arrived from another engine. */
     void onCommandMark(CommandMarkDecoder mark) {
-        events.observeStamp(mark.contract(), mark.commandStamp());
-        int product = events.getProduct(mark.contract());
-        long stamp = feed.registerEvent(mark.contract());
-        // All parts of a product's mark precede the same trades, also one that has waited for its contract's listing.
-        for (int related : events.getContracts(product)) {
+        int contract = mark.contract();
+        events.observeStamp(contract, mark.commandStamp());
+        long stamp = feed.registerEvent(contract);
+        long firstPartStamp = findFirstPartStamp(contract, mark.commandStamp());
+        if (firstPartStamp > 0) {
+            stamp = firstPartStamp;
+            feed.resendFrom(events.getProduct(contract), stamp);
+        }
+        calculator.recordOperatorMark(contract, beginAnchor(contract, mark.price(), stamp, mark.commandStamp()));
+    }
+
+    /**
+     * Returns the stamp at which the command took effect in the contract's product, or 0. All parts of a product's mark precede the same
+     * trades, also one that has waited for its contract's listing, or that a listing has copied.
+     */
+    private long findFirstPartStamp(int contract, long commandStamp) {
+        for (int related : events.getContracts(events.getProduct(contract))) {
             Anchor anchor = events.getAnchor(related);
-            if (anchor.commandStamp() == mark.commandStamp() && anchor.stamp() > anchor.commandStamp()) {
-                stamp = anchor.stamp();
-                feed.resendFrom(product, stamp);
-                break;
+            if (anchor.commandStamp() == commandStamp && anchor.stamp() > commandStamp) {
+                return anchor.stamp();
             }
         }
-        setAnchor(mark.contract(), mark.price(), stamp, mark.commandStamp());
+        return 0;
     }
 
-    private void setAnchor(int contract, long price, long stamp, long commandStamp) {
-        if (referenceData.get().isExpired(contract)) {
-            // It must not stay the lead of its product.
-            openInterests[contract] = 0;
+    /** Publishes the contract's open interest if it is this engine's, and returns an anchor that the caller sets. */
+    private Anchor beginAnchor(int contract, long price, long stamp, long commandStamp) {
+        if (feed.isOwnContract(contract)) {
+            if (referenceData.get().isExpired(contract)) {
+                // It must not stay the lead of its product.
+                openInterests[contract] = 0;
+            }
+            publishOpenInterest(contract, price);
         }
-        long openInterest = feed.isOwnContract(contract) ? openInterests[contract] : events.getOpenInterest(contract);
-        events.setAnchor(contract, new Anchor(closedDay, stamp, commandStamp, price, openInterest));
         changedProducts.set(events.getProduct(contract));
+        unrevisedProducts.set(events.getProduct(contract));
         hasOperatorMark = true;
+        return new Anchor(closedDay, stamp, commandStamp, price, events.getOpenInterest(contract));
     }
 
-    /** Applies a {@code MarkTrade} or a {@code LeadTrade} of another engine. */
+    /** Applies a message of another engine's feed that is no anchor. */
     void onRemoteTrade(DirectBuffer buffer, int offset) {
-        changedProducts.set(calculator.addTrade(buffer, offset));
+        long stamp = calculator.decodeTradeStamp(buffer, offset);
+        reviseAnchors(stamp);
+        int product = calculator.addTrade(buffer, offset);
+        changedProducts.set(product);
+        for (int contract : events.getContracts(product)) {
+            if (stamp > 0 && stamp <= events.getAnchor(contract).stamp() && feed.isOwnContract(contract)) {
+                unrevisedProducts.set(product);
+            }
+        }
     }
 
-    /** Applies a {@code MarkAnchor} of another engine, so that this engine's later trades are ordered behind it. */
+    /** Applies a {@code MarkAnchor} of another engine or of a listing, so that this engine's later trades are ordered behind it. */
     void onRemoteAnchor(DirectBuffer buffer, int offset) {
-        MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
-        if (events.setAnchor(anchor.contract(), Anchor.fromMessage(anchor))) {
-            changedProducts.set(events.getProduct(anchor.contract()));
-            hasOperatorMark |= feed.isOwnContract(anchor.contract());
+        int contract = Messages.wrapDecoder(anchorDecoder, buffer, offset).contract();
+        Anchor anchor = Anchor.fromMessage(anchorDecoder);
+        if (!events.setAnchor(contract, anchor)) {
+            return;
         }
+        int product = events.getProduct(contract);
+        changedProducts.set(product);
+        unrevisedProducts.set(product);
+        hasOperatorMark |= feed.isOwnContract(contract);
+        // A listing copies a pending mark with the stamp of its command.
+        long firstPartStamp = anchor.revision() == 0 && anchor.stamp() == anchor.commandStamp()
+                ? findFirstPartStamp(contract, anchor.commandStamp())
+                : 0;
+        if (firstPartStamp > 0) {
+            events.setAnchor(contract, anchor.withStamp(firstPartStamp));
+            republishAnchor(contract);
+        }
+    }
+
+    /** Revises the anchors that precede {@code nextTradeStamp}. That must happen before the trade, which ends their revisions. */
+    private void reviseAnchors(long nextTradeStamp) {
+        for (int product = unrevisedProducts.nextSetBit(0);
+                product >= 0;
+                product = unrevisedProducts.nextSetBit(product + 1)) {
+            boolean hasLaterAnchor = false;
+            for (int contract : events.getContracts(product)) {
+                if (!feed.isOwnContract(contract) || !calculator.isAnchorRevisable(contract)) {
+                    continue;
+                }
+                if (events.getAnchor(contract).stamp() >= nextTradeStamp) {
+                    hasLaterAnchor = true;
+                } else if (calculator.reviseAnchor(contract)) {
+                    republishAnchor(contract);
+                }
+            }
+            unrevisedProducts.set(product, hasLaterAnchor);
+        }
+    }
+
+    private void republishAnchor(int contract) {
+        feed.registerEvent(contract);
+        feed.resendFrom(events.getProduct(contract), events.getAnchor(contract).stamp());
+        hasLargeMove = true;
     }
 
     void onUpgrade() {
@@ -191,7 +261,7 @@ final class MarkPublisher {
         for (int contract = 0; contract < corrections.length; contract++) {
             if (feed.isOwnContract(contract) && !referenceData.get().isExpired(contract)) {
                 openInterests[contract] += corrections[contract];
-                publishOpenInterest(contract);
+                publishOpenInterest(contract, marks[contract]);
             }
         }
     }
@@ -200,30 +270,34 @@ final class MarkPublisher {
         return openInterests[contract];
     }
 
-    /** A trade without lots carries the open interest to the other groups, and has no share in any mark. */
-    private void publishOpenInterest(int contract) {
+    private void publishOpenInterest(int contract, long price) {
         if (openInterests[contract] != events.getOpenInterest(contract)) {
-            calculator.recordTrade(
-                    contract,
-                    closedDay,
-                    feed.registerEvent(contract),
-                    calculator.computeMark(contract),
-                    /* quantity= */ 0,
-                    openInterests[contract]);
+            events.recordOpenInterest(contract, feed.registerEvent(contract), openInterests[contract], price);
             changedProducts.set(events.getProduct(contract));
             hasLargeMove = true;
         }
     }
 
+    /** Each group has converted the trades of the earlier release by the lead that it knew. This engine's versions replace theirs. */
+    private void confirmTrades() {
+        for (int contract = 0; contract < marks.length; contract++) {
+            if (feed.isOwnContract(contract)) {
+                events.confirmTrades(contract, feed.registerEvent(contract), marks[contract]);
+                changedProducts.set(events.getProduct(contract));
+            }
+        }
+        feed.resendAll();
+    }
+
     /** Another engine's trades under new limits can arrive before those limits, so the marks are recomputed. */
-    void onReferenceChange(List<ReferenceUpdate> updates) {
+    void onReferenceChange(List<ReferenceUpdate> updates, int limitVersion) {
         if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
             addContracts();
         }
         for (ReferenceUpdate update : updates) {
             if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
                 int contract = referenceData.get().requireContract(limits.contract());
-                calculator.onPriceLimits(contract, limits.lowerLimit(), limits.upperLimit());
+                calculator.onPriceLimits(contract, limits.lowerLimit(), limits.upperLimit(), limitVersion);
                 changedProducts.set(events.getProduct(contract));
             }
         }
@@ -251,6 +325,7 @@ final class MarkPublisher {
     }
 
     void endEntry(long nowNs) {
+        reviseAnchors(Long.MAX_VALUE);
         boolean isDue = !changedProducts.isEmpty() && (hasOperatorMark || nowNs >= nextPublicationNs);
         if (isDue || hasLargeMove) {
             feed.sendUnsentEvents();

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.Anchor;
 import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
@@ -67,7 +68,8 @@ final class ChangeReceiver {
                 if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
                     corrector.onListing(settlement.getTradingDay() - 1);
                 }
-                updates.forEach(this::onReferenceUpdate);
+                int limitVersion = ExchangeSettings.decodeLimitVersion(buffer, offset);
+                updates.forEach(update -> onReferenceUpdate(update, limitVersion));
                 members.adoptReferenceData();
             }
             case MarkAnchorDecoder.TEMPLATE_ID -> {
@@ -131,12 +133,12 @@ final class ChangeReceiver {
         });
     }
 
-    private void onReferenceUpdate(ReferenceUpdate update) {
+    private void onReferenceUpdate(ReferenceUpdate update, int limitVersion) {
         if (update instanceof ReferenceUpdate.SetMarginRate || update instanceof ReferenceUpdate.SetMinMargin) {
             corrector.onMarginRateChange();
         } else if (update instanceof ReferenceUpdate.SetPriceLimits priceLimits) {
             int contract = shard.getReferenceData().requireContract(priceLimits.contract());
-            marks.onPriceLimits(contract, priceLimits.lowerLimit(), priceLimits.upperLimit());
+            marks.onPriceLimits(contract, priceLimits.lowerLimit(), priceLimits.upperLimit(), limitVersion);
             // Trades under the new limits may have arrived first.
             corrector.onTrades(marks.getProduct(contract));
         } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {

@@ -47,6 +47,11 @@ final class CommandedMarks implements MarkSource {
     }
 
     @Override
+    public int getNextLimitVersion() {
+        return marks.getNextLimitVersion();
+    }
+
+    @Override
     public @Nullable AnchoredContract findLead(int product) {
         return Arrays.stream(events.getContracts(product))
                 .filter(contract -> !shard.getReferenceData().isExpired(contract))
@@ -85,9 +90,13 @@ final class CommandedMarks implements MarkSource {
         if (pending != null) {
             return pending;
         }
-        return marks.hasOwnMark(lead)
-                ? createAnchor(tradingDay.getAsInt() - 1, getNextCommandStamp(lead), marks.getPrice(lead))
-                : events.getAnchor(lead);
+        Anchor anchor = events.getAnchor(lead);
+        boolean hasDistance = anchor.impliedPrice() != anchor.price();
+        if (!hasDistance && !marks.hasOwnMark(lead)) {
+            return anchor;
+        }
+        Anchor current = createAnchor(tradingDay.getAsInt() - 1, getNextCommandStamp(lead), marks.getPrice(lead));
+        return hasDistance ? current.withImpliedPrice(marks.computeLeadAverage(lead)) : current;
     }
 
     private @Nullable Anchor findPendingAnchor(int contract) {

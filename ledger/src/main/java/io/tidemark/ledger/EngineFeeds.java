@@ -98,8 +98,15 @@ final class EngineFeeds {
         corrector.onAnchor(mark.contract(), new Anchor(/* closedDay= */ 0, 0, 0, mark.price(), 0), mark.wallTimeUs());
     }
 
-    void onAnchor(MarkAnchorDecoder anchor) {
-        corrector.onAnchor(anchor.contract(), Anchor.fromMessage(anchor), anchor.wallTimeUs());
+    /** A revision of a known mark confirms no gains again. */
+    void onAnchor(MarkAnchorDecoder message) {
+        int contract = message.contract();
+        Anchor anchor = Anchor.fromMessage(message);
+        if (!anchor.isSameMark(marks.getEvents().getAnchor(contract))) {
+            corrector.onAnchor(contract, anchor, message.wallTimeUs());
+        } else if (marks.getEvents().setAnchor(contract, anchor)) {
+            tradedProducts.set(marks.getProduct(contract));
+        }
     }
 
     void onTrade(DirectBuffer buffer, int offset) {

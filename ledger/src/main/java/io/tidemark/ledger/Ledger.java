@@ -53,6 +53,8 @@ import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
+import io.tidemark.protocol.wire.OpenInterestDecoder;
+import io.tidemark.protocol.wire.OpenInterestLevelDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.PositionQueryDecoder;
@@ -198,7 +200,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 recorder.addFill(fillDecoder);
                 monitor.exposures.onFill(shard.layout.getIndexInRole(sourceGroup), fillDecoder.tradeId());
             }
-            case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID -> feeds.onTrade(buffer, offset);
+            case MarkTradeDecoder.TEMPLATE_ID,
+                    LeadTradeDecoder.TEMPLATE_ID,
+                    OpenInterestDecoder.TEMPLATE_ID,
+                    OpenInterestLevelDecoder.TEMPLATE_ID -> feeds.onTrade(buffer, offset);
             case FillAckDecoder.TEMPLATE_ID ->
                 feeds.getGatewayPositions().onAck(Messages.wrapDecoder(fillAckDecoder, buffer, offset));
             case LossReturnDecoder.TEMPLATE_ID ->

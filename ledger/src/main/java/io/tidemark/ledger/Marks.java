@@ -115,8 +115,16 @@ final class Marks {
         return true;
     }
 
-    void onPriceLimits(int contract, long lowerLimit, long upperLimit) {
-        calculator.onPriceLimits(contract, lowerLimit, upperLimit);
+    void onPriceLimits(int contract, long lowerLimit, long upperLimit, int limitVersion) {
+        calculator.onPriceLimits(contract, lowerLimit, upperLimit, limitVersion);
+    }
+
+    long computeLeadAverage(int contract) {
+        return calculator.computeLeadAverage(contract);
+    }
+
+    int getNextLimitVersion() {
+        return calculator.getNextLimitVersion();
     }
 
     /** Adopts the settlement prices of the reference data. Follows the last engine's close. */
@@ -162,8 +170,9 @@ final class Marks {
 
     /** Recomputes the mark, and returns whether it changed. */
     boolean updatePrice(int contract) {
-        impliedPrices[contract] = calculator.computeImpliedPrice(contract);
-        long price = calculator.computeMark(contract, impliedPrices[contract]);
+        long leadAverage = calculator.computeLeadAverage(contract);
+        impliedPrices[contract] = calculator.computeImpliedPrice(contract, leadAverage);
+        long price = calculator.computeMark(contract, leadAverage);
         lowestPrices[contract] = Math.min(lowestPrices[contract], price);
         highestPrices[contract] = Math.max(highestPrices[contract], price);
         if (prices[contract] == price) {
@@ -217,7 +226,7 @@ final class Marks {
         // Release 0.3.0 did not record the range, so it is the widest possible until the next anchor.
         for (int contract = 0; contract < prices.length; contract++) {
             long anchorPrice = events.getAnchor(contract).price();
-            impliedPrices[contract] = calculator.computeImpliedPrice(contract);
+            impliedPrices[contract] = calculator.computeLeadAverage(contract);
             lowestPrices[contract] = Math.min(Math.min(anchorPrice, prices[contract]), getLowerBound(contract));
             highestPrices[contract] = Math.max(Math.max(anchorPrice, prices[contract]), getUpperBound(contract));
         }

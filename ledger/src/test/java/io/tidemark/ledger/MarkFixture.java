@@ -69,8 +69,12 @@ final class MarkFixture {
     }
 
     void setLimits(String contract, long lowerLimit, long upperLimit) {
-        completeCommand(new Command.SetPriceLimits(
-                List.of(new Command.PriceLimits(contract, lowerLimit * Prices.ONE, upperLimit * Prices.ONE))));
+        completeCommand(createLimits(contract, lowerLimit, upperLimit));
+    }
+
+    static Command createLimits(String contract, long lowerLimit, long upperLimit) {
+        return new Command.SetPriceLimits(
+                List.of(new Command.PriceLimits(contract, lowerLimit * Prices.ONE, upperLimit * Prices.ONE)));
     }
 
     static Command createListing(String contract, int engine) {
@@ -94,6 +98,12 @@ final class MarkFixture {
 
     static Command createProductMark(String contract, String price) {
         return new Command.SetProductMark(contract, Prices.parse(price));
+    }
+
+    /** Cuts the channels to {@code engine} from all groups but the gateway. */
+    void delayFeedTo(int engine) {
+        IntStream.range(1, cluster.layout.getGroupCount())
+                .forEach(group -> cluster.cutChannel(group, cluster.layout.getEngineGroup(engine)));
     }
 
     void healChannels() {

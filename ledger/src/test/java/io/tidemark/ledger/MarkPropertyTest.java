@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A mark moves only with trades and operators' marks, in their order and direction. In each phase all contracts trade at one price, among
- * rolls, listings and changed limits. A mark may then only approach that price, and only a trade or an operator's mark may move it.
+ * rolls, listings, changed limits and delayed engines. A mark may then only approach that price, and only a trade or an operator's mark may move it.
  */
 class MarkPropertyTest {
     private static final int PHASE_COUNT = 4;
@@ -42,6 +42,9 @@ class MarkPropertyTest {
                     changeTerms();
                     assertThat(market.listMarks().subList(0, previousMarks.size()))
                             .isEqualTo(previousMarks);
+                } else if (random.nextInt(4) == 0) {
+                    tradeWithDelayedEngine();
+                    assertMarksApproachPrice(previousMarks);
                 } else {
                     setPrice();
                     assertMarksApproachPrice(previousMarks);
@@ -73,6 +76,16 @@ class MarkPropertyTest {
         } else {
             executeTrade(contract, "C", "L", Effect.OPEN, quantity);
         }
+    }
+
+    private void tradeWithDelayedEngine() {
+        int engine = random.nextInt(2);
+        market.cluster.cutChannel(
+                market.cluster.layout.getEngineGroup(1 - engine), market.cluster.layout.getEngineGroup(engine));
+        for (int trade = 0; trade < 3; trade++) {
+            executeTrade(drawContract(), "C", "L", Effect.OPEN, random.nextInt(1, random.nextBoolean() ? 20 : 3_000));
+        }
+        market.healChannels();
     }
 
     private void listContract() {

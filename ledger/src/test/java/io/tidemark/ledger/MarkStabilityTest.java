@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
 class MarkStabilityTest {
@@ -48,8 +50,9 @@ class MarkStabilityTest {
     @Test
     void basisTakesNoMarkBeyondTheLimit() {
         market.closeLots("NEXT", 500, "95");
-        market.openLots("FRONT", 10, "100");
+        market.openLots("FRONT", 20, "100");
         market.openLots("NEXT", 600, "95");
+        market.assertMarks("100", "95", "100");
 
         market.openLots("FRONT", 1_000, "80");
 
@@ -57,33 +60,157 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B122: an engine that lacks another's open interest takes its own trade for a lead trade",
-            withExceptions = AssertionError.class)
     void fewLotsOnAnEngineThatMissedTheLeadsGrowthMoveOnlyTheirOwnMark() {
         var thinMarket = new MarkFixture(1, 0, 0);
-        int backEngine = thinMarket.cluster.layout.getEngineGroup(1);
-        IntStream.range(1, thinMarket.cluster.layout.getGroupCount())
-                .forEach(group -> thinMarket.cluster.cutChannel(group, backEngine));
+        thinMarket.delayFeedTo(1);
         thinMarket.openLots("FRONT", 5_000, "100");
         thinMarket.openLots("BACK", 20, "90");
+        assertThat(thinMarket.cluster.getLedger(0).getMark(0)).isEqualTo(Prices.parse("100"));
 
         thinMarket.healChannels();
 
         thinMarket.assertMarks("100", "100", "90");
+        thinMarket.openLots("FRONT", 1_000, "99");
+        thinMarket.assertMarks("99", "99", "90");
+        thinMarket.openLots("FRONT", 1_000, "102");
+        thinMarket.assertMarks("102", "102", "92");
+        thinMarket.closeLots("FRONT", 7_000, "102");
+        thinMarket.assertMarks("102", "102", "92");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B124: after an operator's mark, lead trades return a month to the ratio of the settlement prices",
-            withExceptions = AssertionError.class)
+    void thinMonthLeadsOnceTheBusyOneHasClosed() {
+        var thinMarket = new MarkFixture(0, 0, 0);
+        thinMarket.openLots("FRONT", 5_000, "100");
+        thinMarket.closeLots("FRONT", 5_000, "100");
+
+        thinMarket.openLots("BACK", 20, "90");
+
+        thinMarket.assertMarks("90", "90", "90");
+    }
+
+    @Test
+    void productMarkOnAnEngineThatMissedTheLeadsGrowthKeepsTheLead() {
+        var thinMarket = new MarkFixture(1, 0, 0);
+        thinMarket.openLots("FRONT", 1, "100");
+        thinMarket.cluster.cutChannel(
+                thinMarket.cluster.layout.getEngineGroup(0), thinMarket.cluster.layout.getEngineGroup(1));
+        thinMarket.exchange.sendOrder("L", "FRONT", Side.SELL, Effect.OPEN, 5_000, "100");
+        thinMarket.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 5_000, "100");
+        thinMarket.cluster.runFor(Duration.ofMillis(50));
+        thinMarket.completeCommand(createProductMark("BACK", "99"));
+        thinMarket.healChannels();
+
+        thinMarket.openLots("NEXT", 20, "90");
+
+        thinMarket.assertMarks("99", "90", "99");
+    }
+
+    @Test
     void fallOfTheLeadAfterAProductMarkRaisesNoMark() {
         market.openLots("BACK", 100, "90");
         market.completeCommand(createProductMark("FRONT", "99"));
 
         market.openLots("FRONT", 500, "98");
 
-        assertThat(market.listMarks().get(2)).isLessThanOrEqualTo(Prices.parse("90"));
+        market.assertMarks("98", "98", "89.25");
+        market.openLots("FRONT", 500, "101");
+        market.assertMarks("101", "101", "91.25");
+    }
+
+    @Test
+    void markOfOneMonthKeepsItsDistanceFromTheLeadAndCountsNoMoveTwice() {
+        market.completeCommand(createMark("BACK", "90"));
+
+        market.openLots("FRONT", 500, "102");
+        market.assertMarks("102", "102", "92");
+        market.openLots("FRONT", 500, "90");
+        market.assertMarks("90", "90", "90");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FRONT,BACK", "BACK,FRONT", "FRONT,NEXT", "NEXT,FRONT"})
+    void marksOfTwoMonthsAtOnePriceLeaveNoDistanceInEitherOrder(String first, String second) {
+        market.completeCommand(createMark(first, "93"));
+        market.completeCommand(createMark(second, "93"));
+
+        market.openLots("FRONT", 500, "100");
+
+        market.assertMarks("100", "100", "100");
+    }
+
+    @Test
+    void markOnAnEngineThatMissedTheLeadsFallLeavesNoDistance() {
+        market.delayFeedTo(1);
+        market.openLots("FRONT", 500, "93");
+        market.exchange.setMark("BACK", "93");
+        market.healChannels();
+
+        market.openLots("FRONT", 500, "100");
+
+        market.assertMarks("100", "100", "100");
+    }
+
+    @Test
+    void productMarkLeavesNoDistanceInAContractWhoseEngineIsUnreachable() {
+        var backMarket = new MarkFixture(0, 0, 5_000);
+        backMarket.cluster.isolateGroup(backMarket.cluster.layout.getEngineGroup(0));
+        backMarket.completeCommand(createProductMark("BACK", "93"));
+
+        backMarket.openLots("BACK", 500, "100");
+
+        assertThat(backMarket.cluster.getLedger(0).getMark(0)).isEqualTo(Prices.parse("100"));
+    }
+
+    @Test
+    void rollKeepsTheDistanceOfAProductMark() {
+        market.closeLots("NEXT", 500, "95");
+        market.completeCommand(createProductMark("FRONT", "100"));
+
+        market.openLots("NEXT", 1_000, "95");
+
+        market.assertMarks("100", "95", "100");
+    }
+
+    @Test
+    void oneLotOfThePreviousLeadAtAnOutdatedPriceIsNoBasis() {
+        market.closeLots("NEXT", 500, "93");
+        market.openLots("FRONT", 1, "100");
+
+        market.openLots("NEXT", 1_000, "93");
+
+        market.assertMarks("93", "93", "93");
+    }
+
+    @Test
+    void tradesBeforeAPendingMarkDoNotCountForAListedContract() {
+        market.cluster.cutChannel(market.cluster.layout.getShardGroup(0), market.cluster.layout.getEngineGroup(0));
+        market.exchange.executeCommand(createProductMark("FRONT", "93"));
+        market.exchange.executeCommand(createListing("NEW", 1));
+        market.openLots("FRONT", 500, "85");
+
+        market.healChannels();
+
+        market.assertMarks("93", "93", "93", "93");
+    }
+
+    @Test
+    void limitsOvertakeThoseOfAContractWhoseListingIsPending() {
+        market.cluster.isolateGroup(market.cluster.layout.getEngineGroup(1));
+        market.exchange.executeCommand(createListing("NEW", 0));
+        market.exchange.executeCommand(MarkFixture.createLimits("NEW", 70, 120));
+
+        market.exchange.executeCommand(MarkFixture.createLimits("FRONT", 60, 110));
+
+        assertThat(market.cluster
+                        .getGateway(0)
+                        .getReferenceData()
+                        .getContract(0)
+                        .upperLimit())
+                .isEqualTo(Prices.parse("110"));
+        market.openLots("FRONT", 500, "65");
+        market.healChannels();
+        market.assertMarks("65", "80", "80", "70");
     }
 
     @Test

@@ -1,7 +1,11 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkAnchorEncoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 
 /**
  * A contract's settlement price or operator's mark.
@@ -9,17 +13,29 @@ import io.tidemark.protocol.wire.MarkAnchorEncoder;
  * @param stamp orders it among trades. It is 0 for an anchor that precedes all trades and operators' marks
  * @param commandStamp orders it among anchors. Shard 0 assigns it to a command, which can reach its engine after a later one has reached
  *     another. Otherwise it is {@code stamp}
+ * @param impliedPrice what the lead's mark implied for the contract when an operator set {@code price}. Otherwise it is {@code price}
+ * @param revision counts the computations of {@code impliedPrice}. It is 0 unless an operator set {@code price}
  */
-public record Anchor(int closedDay, long stamp, long commandStamp, long price, long openInterest) {
-    /** An engine of an earlier release sent no command stamp, or no open interest either. */
+public record Anchor(
+        int closedDay, long stamp, long commandStamp, long price, long openInterest, long impliedPrice, int revision) {
+    /** Creates an anchor that keeps no distance from the lead. */
+    public Anchor(int closedDay, long stamp, long commandStamp, long price, long openInterest) {
+        this(closedDay, stamp, commandStamp, price, openInterest, price, /* revision= */ 0);
+    }
+
+    /** An engine of an earlier release sent only the first fields. */
     public static Anchor fromMessage(MarkAnchorDecoder message) {
-        boolean hasCommandStamp = message.commandStamp() != MarkAnchorDecoder.commandStampNullValue();
-        return new Anchor(
-                message.closedDay(),
-                message.stamp(),
-                hasCommandStamp ? message.commandStamp() : message.stamp(),
-                message.price(),
-                Math.max(0, message.openInterest()));
+        long openInterest = Math.max(0, message.openInterest());
+        return message.commandStamp() == MarkAnchorDecoder.commandStampNullValue()
+                ? new Anchor(message.closedDay(), message.stamp(), message.stamp(), message.price(), openInterest)
+                : new Anchor(
+                        message.closedDay(),
+                        message.stamp(),
+                        message.commandStamp(),
+                        message.price(),
+                        openInterest,
+                        message.impliedPrice(),
+                        message.revision());
     }
 
     public void encodeMessage(MarkAnchorEncoder message, int contract, long wallTimeUs) {
@@ -29,7 +45,9 @@ public record Anchor(int closedDay, long stamp, long commandStamp, long price, l
                 .closedDay(closedDay)
                 .contract(contract)
                 .openInterest(openInterest)
-                .commandStamp(commandStamp);
+                .commandStamp(commandStamp)
+                .impliedPrice(impliedPrice)
+                .revision(revision);
     }
 
     /** Any engine of the product may have set {@code other}, so the price breaks a tie. */
@@ -43,6 +61,39 @@ public record Anchor(int closedDay, long stamp, long commandStamp, long price, l
         if (stamp != other.stamp) {
             return stamp > other.stamp;
         }
-        return stamp == 0 ? price != other.price : price > other.price;
+        if (price == other.price) {
+            return revision > other.revision;
+        }
+        return stamp == 0 || price > other.price;
+    }
+
+    /** Returns whether the two anchors are versions of one mark. */
+    public boolean isSameMark(Anchor other) {
+        return closedDay == other.closedDay && commandStamp == other.commandStamp && price == other.price;
+    }
+
+    public Anchor withStamp(long newStamp) {
+        return new Anchor(closedDay, newStamp, commandStamp, price, openInterest, impliedPrice, revision);
+    }
+
+    public Anchor withImpliedPrice(long newImpliedPrice) {
+        return new Anchor(closedDay, stamp, commandStamp, price, openInterest, newImpliedPrice, revision + 1);
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(closedDay);
+        Snapshots.writeLongs(output, stamp, commandStamp, price, openInterest, impliedPrice);
+        output.writeInt(revision);
+    }
+
+    static Anchor readSnapshot(DataInput input) throws IOException {
+        return new Anchor(
+                input.readInt(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readLong(),
+                input.readInt());
     }
 }

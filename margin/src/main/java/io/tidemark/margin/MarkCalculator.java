@@ -1,33 +1,34 @@
 package io.tidemark.margin;
 
+import static io.tidemark.margin.MarkEvents.NO_CONTRACT;
 import static io.tidemark.margin.TradeWindow.FULL_SHARE;
 import static io.tidemark.margin.TradeWindow.NOT_LEAD;
 
-import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.LeadTradeDecoder;
-import io.tidemark.protocol.wire.MarkTradeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /**
  * Derives the marks from the {@link MarkEvents}: each contract's latest trades and its <em>anchor</em>, which is its latest operator's
  * mark or settlement price. The rule is in docs/formats.md.
  *
- * <p>The engine of a trade fixes all that decides its effect: its share of the minimum volume, whether it is a lead trade, its basis and
- * the limits. So no later change of those moves a mark, and all calculators with the same events give the same marks.
+ * <p>The engine of a trade fixes its share of the minimum volume, whether it is a lead trade, its basis and the limits. Only earlier events
+ * of another engine can refute a lead trade. So no later change moves a mark, and all calculators with the same events give the same marks.
+ *
+ * <p>An operator's mark counts like a contract's own trades at that price. The <em>lead average</em> therefore starts from the anchor's
+ * implied price, and the contract's implied price is the anchor's price, carried by the move of that average.
  */
 public final class MarkCalculator {
     private final MarkEvents events = new MarkEvents();
     private final MarkTerms terms = new MarkTerms();
 
-    /** Has room for single lots, a trade without lots and the missing share. */
-    private final WeightedValues prices = new WeightedValues(2 * MarkEvents.MAX_BASE_LOTS + 2);
+    /** Has room for single lots and the missing share. */
+    private final WeightedValues prices = new WeightedValues(2 * MarkEvents.MAX_BASE_LOTS + 1);
 
     private final TradeWindow.Trade trade = new TradeWindow.Trade();
-    private final MarkTradeDecoder tradeDecoder = new MarkTradeDecoder();
-    private final LeadTradeDecoder leadTradeDecoder = new LeadTradeDecoder();
+    private final MarkFeedReader reader = new MarkFeedReader(events);
 
     /** Anchors every contract at its settlement price. */
     public MarkCalculator(Exchange exchange) {
@@ -47,8 +48,13 @@ public final class MarkCalculator {
     }
 
     /** Must be called for every change of a contract's limits within a day, in the order of the commands. */
-    public void onPriceLimits(int contract, long lowerLimit, long upperLimit) {
-        terms.widenLimits(contract, lowerLimit, upperLimit);
+    public void onPriceLimits(int contract, long lowerLimit, long upperLimit, int limitVersion) {
+        terms.changeLimits(contract, lowerLimit, upperLimit, limitVersion);
+    }
+
+    /** Returns the {@code limitVersion} of a new change of limits, at shard 0. */
+    public int getNextLimitVersion() {
+        return terms.getNextLimitVersion();
     }
 
     /** Returns the open interest after a trade. */
@@ -79,93 +85,109 @@ public final class MarkCalculator {
 
     /** Adds a trade that happens now, at the contract's engine. {@code openInterest} includes it. */
     public void recordTrade(int contract, int closedDay, long stamp, long price, int quantity, long openInterest) {
-        setTrade(contract, closedDay, stamp, price, quantity, openInterest);
-        boolean isLead = quantity > 0 && events.isLeadWith(contract, openInterest);
+        trade.setMatch(contract, closedDay, stamp, price, quantity, openInterest);
+        boolean isLead = events.isLeadWith(contract, openInterest);
         trade.limitVersion = isLead ? terms.getLimitVersion(events.getProduct(contract)) : NOT_LEAD;
-        trade.impliedPrice = isLead ? 0 : computeImpliedPrice(contract);
+        trade.impliedPrice = isLead ? 0 : computeLeadAverage(contract);
         trade.basis = isLead ? computeLeadBasis(contract, price) : events.getBasis(contract);
-        events.addTrade(trade, events.getAnchor(contract).stamp());
+        events.recordTrade(trade);
     }
 
-    /** Adds a {@code MarkTrade} or a {@code LeadTrade} from an engine's feed, unless it is a repetition. Returns its product. */
+    /** Adds a message of an engine's feed that is no anchor, unless it is a repetition. Returns its product. */
     public int addTrade(DirectBuffer buffer, int offset) {
-        if (Messages.getTemplateId(buffer, offset) == LeadTradeDecoder.TEMPLATE_ID) {
-            addLeadTrade(Messages.wrapDecoder(leadTradeDecoder, buffer, offset));
-        } else {
-            addMarkTrade(Messages.wrapDecoder(tradeDecoder, buffer, offset));
-        }
-        return events.getProduct(trade.contract);
+        return events.getProduct(reader.addEvent(buffer, offset));
     }
 
-    private void addLeadTrade(LeadTradeDecoder message) {
-        setTrade(
-                message.contract(),
-                message.closedDay(),
-                message.stamp(),
-                message.price(),
-                message.quantity(),
-                message.openInterest());
-        trade.limitVersion = message.limitVersion();
-        trade.impliedPrice = 0;
-        trade.basis = 0;
-        events.addTrade(trade, /* basisAnchorStamp= */ 0);
+    /** Returns the stamp of the trade in a message for {@link #addTrade}, or 0 if it has none. */
+    public long decodeTradeStamp(DirectBuffer buffer, int offset) {
+        return reader.decodeTradeStamp(buffer, offset);
     }
 
-    /** An engine of an earlier release sent only the first fields. */
-    private void addMarkTrade(MarkTradeDecoder message) {
-        int contract = message.contract();
-        long openInterest = Math.max(0, message.openInterest());
-        setTrade(contract, message.closedDay(), message.stamp(), message.price(), message.quantity(), openInterest);
-        trade.impliedPrice = message.impliedPrice() == MarkTradeDecoder.impliedPriceNullValue()
-                ? message.price()
-                : message.impliedPrice();
-        if (message.limitVersion() == MarkTradeDecoder.limitVersionNullValue()) {
-            trade.limitVersion = events.isLeadWith(contract, openInterest) ? 0 : NOT_LEAD;
-            trade.basis = 0;
-        } else {
-            trade.limitVersion = message.limitVersion();
-            trade.basis = message.basis();
+    /** Sets an operator's mark that happens now. {@code anchor} lacks its implied price. */
+    public void recordOperatorMark(int contract, Anchor anchor) {
+        events.setAnchor(contract, anchor.withImpliedPrice(computeAnchorImpliedPrice(contract, anchor)));
+    }
+
+    /** Returns whether the contract's anchor is an operator's mark, and no trade has affected the contract since. */
+    public boolean isAnchorRevisable(int contract) {
+        return events.getAnchor(contract).revision() > 0
+                && !hasTradeAfterAnchor(events.getWindow(contract), contract)
+                && !hasTradeAfterAnchor(events.getLeadWindow(contract), contract);
+    }
+
+    /**
+     * Measures a revisable anchor against the lead's latest mark, which moves no mark. So the marks of several months give the same result
+     * in any order. Returns whether the anchor changed. Only the contract's engine calls it.
+     */
+    public boolean reviseAnchor(int contract) {
+        if (!isAnchorRevisable(contract)) {
+            return false;
         }
-        events.addTrade(trade, message.basisAnchorStamp());
+        Anchor anchor = events.getAnchor(contract);
+        long impliedPrice = computeAnchorImpliedPrice(contract, anchor);
+        return impliedPrice != anchor.impliedPrice()
+                && events.setAnchor(contract, anchor.withImpliedPrice(impliedPrice));
     }
 
     /** A median over twice the minimum volume ignores any prices of less than the minimum volume. */
     public long computeMark(int contract) {
-        return computeMark(contract, computeImpliedPrice(contract));
+        return computeMark(contract, computeLeadAverage(contract));
     }
 
-    /** {@code impliedPrice} is the result of {@link #computeImpliedPrice}. */
-    public long computeMark(int contract, long impliedPrice) {
+    /** {@code leadAverage} is the result of {@link #computeLeadAverage}. */
+    public long computeMark(int contract, long leadAverage) {
         if (terms.isExpired(contract)) {
-            return impliedPrice;
+            return leadAverage;
         }
         long basis = events.getBasis(contract);
-        long defaultPrice = basis == 0 ? impliedPrice : averageLeadTrades(contract, basis);
+        long defaultPrice = basis == 0 ? leadAverage : averageLeadTrades(contract, basis);
         TradeWindow window = events.getWindow(contract);
+        boolean mayHaveRefutedTrades = events.getContractEvents(contract).mayHaveRefutedTrades;
         long missingShare = MarkEvents.MEDIAN_SHARE;
         for (int index = window.getTradeCount() - 1;
                 missingShare > 0 && events.isAfterAnchor(window, index, contract);
                 index--) {
             long share = Math.min(missingShare, window.getShare(index));
             long price = window.getPrice(index);
-            long carriedPrice = price + impliedPrice - window.getImpliedPrice(index);
-            // The trade may have anticipated the lead's move, which must not count twice.
-            prices.addValue(
-                    window.getLimitVersion(index) == NOT_LEAD
-                            ? selectMedian(price, defaultPrice, carriedPrice)
-                            : defaultPrice,
-                    share);
+            int refuting = mayHaveRefutedTrades ? events.findRefutingContract(window, index) : NO_CONTRACT;
+            if (refuting != NO_CONTRACT) {
+                long impliedPrice = convertPrice(
+                        contract,
+                        refuting,
+                        events.getRefutingPrice(refuting, window, index),
+                        window.getLimitVersion(index));
+                long move = leadAverage - terms.getWidestTerms(contract).roundToward(impliedPrice, price);
+                prices.addValue(carryPrice(price, move, defaultPrice), share);
+            } else if (window.getLimitVersion(index) == NOT_LEAD) {
+                prices.addValue(carryPrice(price, leadAverage - window.getImpliedPrice(index), defaultPrice), share);
+            } else {
+                prices.addValue(defaultPrice, share);
+            }
             missingShare -= share;
         }
-        prices.addValue(defaultPrice, missingShare);
+        Anchor anchor = events.getAnchor(contract);
+        prices.addValue(
+                anchor.price() == anchor.impliedPrice()
+                        ? defaultPrice
+                        : carryPrice(anchor.price(), leadAverage - anchor.impliedPrice(), defaultPrice),
+                missingShare);
         return prices.takeMedian();
     }
 
     /** Averages the prices that the product's latest lead trades imply for a contract. Its anchor makes up the missing share. */
-    public long computeImpliedPrice(int contract) {
+    public long computeLeadAverage(int contract) {
         return terms.isExpired(contract)
                 ? terms.getWidestTerms(contract).settlementPrice()
                 : averageLeadTrades(contract, /* basis= */ 0);
+    }
+
+    /** Returns the mark that the contract would have without its own trades outside the lead, and without a basis. */
+    public long computeImpliedPrice(int contract, long leadAverage) {
+        if (terms.isExpired(contract) || hasLeadTradeShare(contract)) {
+            return leadAverage;
+        }
+        Anchor anchor = events.getAnchor(contract);
+        return carryPrice(anchor.price(), leadAverage - anchor.impliedPrice(), leadAverage);
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -178,40 +200,94 @@ public final class MarkCalculator {
         terms.readSnapshot(input, referenceData);
     }
 
-    private void setTrade(int contract, int closedDay, long stamp, long price, int quantity, long openInterest) {
-        trade.contract = contract;
-        trade.closedDay = closedDay;
-        trade.stamp = stamp;
-        trade.price = price;
-        trade.quantity = quantity;
-        trade.openInterest = openInterest;
+    private boolean hasTradeAfterAnchor(TradeWindow window, int contract) {
+        return events.isAfterAnchor(window, window.getTradeCount() - 1, contract);
+    }
+
+    /** Returns whether the contract's own lead trades have replaced the distance that its anchor keeps from the lead. */
+    private boolean hasLeadTradeShare(int contract) {
+        Anchor anchor = events.getAnchor(contract);
+        if (anchor.price() == anchor.impliedPrice() || events.getBasis(contract) != 0) {
+            return false;
+        }
+        TradeWindow window = events.getContractEvents(contract).claimedWindow;
+        long share = 0;
+        for (int index = window.getTradeCount() - 1; events.isAfterAnchor(window, index, contract); index--) {
+            share += events.findRefutingContract(window, index) == NO_CONTRACT ? window.getShare(index) : 0;
+        }
+        return share >= FULL_SHARE;
+    }
+
+    private long computeAnchorImpliedPrice(int contract, Anchor anchor) {
+        int lead = events.getLead(contract);
+        if (lead == contract || terms.isExpired(lead) || events.getAnchor(lead).closedDay() != anchor.closedDay()) {
+            return anchor.price();
+        }
+        long leadPrice = computeMark(lead) - events.getBasis(lead);
+        TradeWindow leadWindow = events.getLeadWindow(contract);
+        if (leadWindow.isAtOrAfter(leadWindow.getTradeCount() - 1, anchor.closedDay(), anchor.stamp() + 1)) {
+            // This part of a product's mark has waited for its listing. The lead's part shows the price before those
+            // trades.
+            if (events.getAnchor(lead).commandStamp() != anchor.commandStamp()) {
+                return anchor.price();
+            }
+            leadPrice = events.getAnchor(lead).impliedPrice();
+        }
+        Contract target = terms.getWidestTerms(contract);
+        return target.roundToward(
+                convertPrice(target, terms.getWidestTerms(lead), leadPrice, anchor.price()), anchor.price());
     }
 
     /**
      * Returns the basis of a lead trade at {@code price}. A new lead's own mark may also have anticipated a move of the whole product, so it
-     * is a basis only as far as its trades before and after the previous lead's last trade both differ from that one.
+     * is a basis only as far as its prices before and after the previous lead's last trades both differ from those. One lot at an outdated
+     * price shows nothing, so those trades have the previous lead's least minimum volume.
      */
     private long computeLeadBasis(int contract, long price) {
         long basis = events.getBasis(contract);
         TradeWindow leadWindow = events.getLeadWindow(contract);
         int latest = leadWindow.getTradeCount() - 1;
-        if (latest < 0 || leadWindow.getContract(latest) == contract) {
+        boolean hasLeadTrade = hasTradeAfterAnchor(leadWindow, contract);
+        if (hasLeadTrade && leadWindow.getContract(latest) == contract) {
             return basis;
+        }
+        long change = computeMark(contract) - averageLeadTrades(contract, basis);
+        Anchor anchor = events.getAnchor(contract);
+        if (!hasLeadTrade) {
+            // An operator's mark that agrees with the previous lead substitutes for that lead's trades.
+            boolean isLeadMarked = change != 0
+                    && IntStream.of(events.getContracts(events.getProduct(contract)))
+                            .mapToObj(events::getAnchor)
+                            .anyMatch(other -> other.commandStamp() >= anchor.commandStamp()
+                                    && other.price() == other.impliedPrice());
+            change = selectMedian(0, change, isLeadMarked ? anchor.price() - anchor.impliedPrice() : 0);
+            return basis + selectMedian(0, change, price - anchor.impliedPrice());
+        }
+        int oldest = latest;
+        for (long missingLots = events.getBaseLots(leadWindow.getContract(latest));
+                (missingLots -= leadWindow.getQuantity(oldest)) > 0;
+                oldest--) {
+            if (!events.isAfterAnchor(leadWindow, oldest - 1, contract)
+                    || leadWindow.getContract(oldest - 1) != leadWindow.getContract(latest)) {
+                return basis;
+            }
         }
         TradeWindow window = events.getWindow(contract);
         int before = window.getTradeCount() - 1;
-        while (window.isAtOrAfter(before, leadWindow.getClosedDay(latest), leadWindow.getStamp(latest))) {
+        while (window.isAtOrAfter(before, leadWindow.getClosedDay(oldest), leadWindow.getStamp(oldest))) {
             before--;
         }
-        if (!events.isAfterAnchor(window, before, contract)) {
-            return basis;
+        boolean hasTradeBefore = events.isAfterAnchor(window, before, contract);
+        if (!hasTradeBefore) {
+            change = selectMedian(0, change, anchor.price() - anchor.impliedPrice());
         }
-        long leadPrice = basis
-                + convertLeadPrice(
-                        contract, leadWindow, latest, leadWindow.getPrice(latest) - leadWindow.getBasis(latest));
-        long change = computeMark(contract) - averageLeadTrades(contract, basis);
-        change = selectMedian(0, change, price - leadPrice);
-        change = selectMedian(0, change, window.getPrice(before) - leadPrice);
+        for (int index = oldest; index <= latest; index++) {
+            long leadPrice = basis
+                    + convertLeadPrice(
+                            contract, leadWindow, index, leadWindow.getPrice(index) - leadWindow.getBasis(index));
+            change = selectMedian(0, change, price - leadPrice);
+            change = hasTradeBefore ? selectMedian(0, change, window.getPrice(before) - leadPrice) : change;
+        }
         Contract widest = terms.getWidestTerms(contract);
         long range = widest.upperLimit() - widest.lowerLimit();
         return selectMedian(-range, range, basis + change);
@@ -243,7 +319,7 @@ public final class MarkCalculator {
             }
             prices.clear();
         }
-        long anchor = addBasis(contract, events.getAnchor(contract).price(), basis, window.getTradeCount() - 1);
+        long anchor = addBasis(contract, events.getAnchor(contract).impliedPrice(), basis, window.getTradeCount() - 1);
         quotient += anchor / FULL_SHARE * missingShare;
         remainder += anchor % FULL_SHARE * missingShare;
         long floor = quotient + Math.floorDiv(remainder, FULL_SHARE);
@@ -251,24 +327,39 @@ public final class MarkCalculator {
                 .roundToward(floor >= anchor || remainder % FULL_SHARE == 0 ? floor : floor + 1, anchor);
     }
 
-    /** Stops at the limits of the lead trade at {@code index}, which exists if there is a basis. */
+    /** Stops at the limits of the lead trade at {@code index}, or at the day's first limits if there is none. */
     private long addBasis(int contract, long price, long basis, int index) {
-        return basis == 0
-                ? price
-                : terms.getTerms(contract, events.getLeadWindow(contract).getLimitVersion(index))
-                        .clampToLimits(price + basis, events.getAnchor(contract).price());
+        if (basis == 0) {
+            return price;
+        }
+        int limitVersion = index < 0 ? 0 : events.getLeadWindow(contract).getLimitVersion(index);
+        return terms.getTerms(contract, limitVersion)
+                .clampToLimits(price + basis, events.getAnchor(contract).price());
     }
 
     /** Returns what {@code price}, in the contract and under the limits of the trade at {@code index}, implies for {@code contract}. */
     private long convertLeadPrice(int contract, TradeWindow window, int index, long price) {
-        if (window.getContract(index) == contract) {
-            return price;
-        }
-        Contract target = terms.getTerms(contract, window.getLimitVersion(index));
-        Contract traded = terms.getTerms(window.getContract(index), window.getLimitVersion(index));
-        return target.clampToLimits(
-                target.followMove(target.settlementPrice(), traded, traded.settlementPrice(), price),
+        return window.getContract(index) == contract
+                ? price
+                : convertPrice(contract, window.getContract(index), price, window.getLimitVersion(index));
+    }
+
+    private long convertPrice(int contract, int traded, long price, int limitVersion) {
+        return convertPrice(
+                terms.getTerms(contract, limitVersion),
+                terms.getTerms(traded, limitVersion),
+                price,
                 events.getAnchor(contract).price());
+    }
+
+    private static long convertPrice(Contract target, Contract traded, long price, long anchorPrice) {
+        return target.clampToLimits(
+                target.followMove(target.settlementPrice(), traded, traded.settlementPrice(), price), anchorPrice);
+    }
+
+    /** Moves {@code price} only toward {@code targetPrice}. It may have anticipated the lead's {@code move}, which must not count twice. */
+    private static long carryPrice(long price, long move, long targetPrice) {
+        return selectMedian(price, targetPrice, price + move);
     }
 
     private static long selectMedian(long first, long second, long third) {

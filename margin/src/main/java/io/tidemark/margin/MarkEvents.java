@@ -11,6 +11,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -22,6 +23,9 @@ import java.util.stream.IntStream;
  *
  * <p>The engine of a trade or an anchor orders it by the last day that the engine has closed, and then by a hybrid logical
  * clock, the stamp. All instances that have received the same events are equal, whatever their order.
+ *
+ * <p>An engine takes a trade for a lead trade by the open interests that it has heard of. Each instance <em>refutes</em> that claim if the
+ * {@link OpenInterestLevels} of another contract show a larger one at the trade's stamp.
  */
 public final class MarkEvents {
     /** The total share of the trades whose median is a contract's own mark. It is odd. */
@@ -33,6 +37,8 @@ public final class MarkEvents {
     /** The least minimum volume, in lots of the product's largest contract. */
     private static final int BASE_LOTS = 20;
 
+    static final int NO_CONTRACT = -1;
+
     private static final int OPEN_INTEREST_DIVISOR = 2;
     private static final int MAX_OPEN_INTEREST_LOTS = 500;
 
@@ -40,20 +46,22 @@ public final class MarkEvents {
     private int[][] productContracts = {};
     private int[] leads = {};
     private long[] latestStamps = {};
+
+    /** The latest claimed lead trades that are not refuted. They are derived, so they are not in snapshots. */
     private TradeWindow[] leadWindows = {};
+
+    private final BitSet outdatedLeadWindows = new BitSet();
 
     // By contract.
     private int[] products = {};
     private long[] weights = {};
     private long[] baseLots = {};
-    private TradeWindow[] windows = {};
+    private ContractEvents[] contractEvents = {};
     private Anchor[] anchors = {};
 
-    /** By contract, the stamp of the anchor that its engine knew at its latest trade. */
-    private long[] basisAnchorStamps = {};
-
-    private final MarkTradeEncoder tradeEncoder = new MarkTradeEncoder();
-    private final LeadTradeEncoder leadTradeEncoder = new LeadTradeEncoder();
+    private final ContractEvents.Encoders encoders =
+            new ContractEvents.Encoders(new MarkTradeEncoder(), new LeadTradeEncoder());
+    private final TradeWindow.Trade copiedTrade = new TradeWindow.Trade();
 
     MarkEvents() {}
 
@@ -64,9 +72,8 @@ public final class MarkEvents {
         products = contracts.stream().mapToInt(Contract::product).toArray();
         weights = contracts.stream().mapToLong(Contract::weight).toArray();
         baseLots = Arrays.copyOf(baseLots, products.length);
-        windows = Arrays.copyOf(windows, products.length);
+        contractEvents = Arrays.copyOf(contractEvents, products.length);
         anchors = Arrays.copyOf(anchors, products.length);
-        basisAnchorStamps = Arrays.copyOf(basisAnchorStamps, products.length);
         int knownProductCount = leads.length;
         leads = Arrays.copyOf(leads, referenceData.getProductCount());
         latestStamps = Arrays.copyOf(latestStamps, leads.length);
@@ -91,7 +98,7 @@ public final class MarkEvents {
         for (int contract = knownCount; contract < products.length; contract++) {
             baseLots[contract] = Math.min(
                     MAX_BASE_LOTS, -Math.floorDiv(-BASE_LOTS * maxWeights[products[contract]], weights[contract]));
-            windows[contract] = new TradeWindow(MEDIAN_SHARE);
+            contractEvents[contract] = new ContractEvents();
             long openInterest = contract < openInterests.length ? openInterests[contract] : 0;
             anchors[contract] =
                     new Anchor(closedDay, 0, 0, contracts.get(contract).settlementPrice(), openInterest);
@@ -132,12 +139,37 @@ public final class MarkEvents {
         latestStamps[products[contract]] = Math.max(latestStamps[products[contract]], stamp);
     }
 
-    /** Returns the open interest as of the contract's latest trade or anchor. */
+    /** Returns the open interest that the contract's engine last published. An anchor's may come from another engine, and be outdated. */
     public long getOpenInterest(int contract) {
-        int latest = windows[contract].getTradeCount() - 1;
-        return isAfterAnchor(windows[contract], latest, contract)
-                ? windows[contract].getOpenInterest(latest)
+        ContractEvents own = contractEvents[contract];
+        int latest = own.window.getTradeCount() - 1;
+        if (own.openInterestStamp > 0) {
+            return latest >= 0 && own.window.getStamp(latest) > own.openInterestStamp
+                    ? own.window.getOpenInterest(latest)
+                    : own.openInterest;
+        }
+        return isAfterAnchor(own.window, latest, contract)
+                ? own.window.getOpenInterest(latest)
                 : anchors[contract].openInterest();
+    }
+
+    /** Sets an open interest that no trade carries, at the contract's engine. {@code price} is the contract's mark. */
+    public void recordOpenInterest(int contract, long stamp, long openInterest, long price) {
+        recordLevels(contract, getOpenInterest(contract), openInterest, stamp, price);
+        setOpenInterest(contract, stamp, openInterest);
+    }
+
+    /**
+     * Makes this instance's conversion of the contract's trades the one that all groups adopt, at the contract's engine after an upgrade.
+     * Earlier releases judged all trades by the latest lead, so its open interest counts from the first stamp on.
+     */
+    public void confirmTrades(int contract, long stamp, long price) {
+        ContractEvents own = contractEvents[contract];
+        own.isProvisional = false;
+        if (own.claimedWindow.getTradeCount() > 0) {
+            recordLevels(contract, /* previousLots= */ 0, getOpenInterest(contract), /* stamp= */ 1, price);
+        }
+        setOpenInterest(contract, stamp, getOpenInterest(contract));
     }
 
     /** Returns the lots that set the contract's own mark. */
@@ -151,22 +183,21 @@ public final class MarkEvents {
         return excess > 0 || (excess == 0 && contract < other);
     }
 
-    /** Sends {@code group} the trades from {@code firstStamp} on of the product's contracts that {@code isSelected} accepts. */
+    /** Sends {@code group} the events from {@code firstStamp} on, except anchors, of the product's contracts that {@code isSelected} accepts. */
     public void sendTrades(int product, IntPredicate isSelected, long firstStamp, MessageWriter writer, int group) {
-        TradeWindow leadWindow = leadWindows[product];
-        for (int index = 0; index < leadWindow.getTradeCount(); index++) {
-            TradeWindow window = windows[leadWindow.getContract(index)];
-            // The contract's own window has the others.
-            if (isSelected.test(leadWindow.getContract(index))
-                    && !leadWindow.isAtOrAfter(index, window.getClosedDay(0), window.getStamp(0))) {
-                sendTrade(leadWindow, index, firstStamp, writer, group);
-            }
-        }
         for (int contract : productContracts[product]) {
-            for (int index = 0; isSelected.test(contract) && index < windows[contract].getTradeCount(); index++) {
-                sendTrade(windows[contract], index, firstStamp, writer, group);
+            if (isSelected.test(contract)) {
+                contractEvents[contract].sendEvents(contract, firstStamp, encoders, writer, group);
             }
         }
+    }
+
+    int getLead(int contract) {
+        return leads[products[contract]];
+    }
+
+    long getBaseLots(int contract) {
+        return baseLots[contract];
     }
 
     /** Returns whether the contract is its product's lead once it has {@code openInterest}. */
@@ -185,36 +216,93 @@ public final class MarkEvents {
         return true;
     }
 
+    ContractEvents getContractEvents(int contract) {
+        return contractEvents[contract];
+    }
+
     TradeWindow getWindow(int contract) {
-        return windows[contract];
+        return contractEvents[contract].window;
     }
 
     TradeWindow getLeadWindow(int contract) {
-        return leadWindows[products[contract]];
+        int product = products[contract];
+        if (outdatedLeadWindows.get(product)) {
+            outdatedLeadWindows.clear(product);
+            rebuildLeadWindow(product);
+        }
+        return leadWindows[product];
     }
 
     /** Returns the basis of the contract's latest trade. An anchor resets it, also one that had not reached the trade's engine. */
     long getBasis(int contract) {
-        int latest = windows[contract].getTradeCount() - 1;
-        return basisAnchorStamps[contract] == anchors[contract].stamp()
-                        && isAfterAnchor(windows[contract], latest, contract)
-                ? windows[contract].getBasis(latest)
+        ContractEvents own = contractEvents[contract];
+        int latest = own.window.getTradeCount() - 1;
+        return own.basisAnchorStamp == anchors[contract].stamp() && isAfterAnchor(own.window, latest, contract)
+                ? own.window.getBasis(latest)
                 : 0;
+    }
+
+    /** Like {@link #addTrade}, at the contract's engine. From its first trade on, no anchor sets the contract's open interest. */
+    void recordTrade(TradeWindow.Trade trade) {
+        int contract = trade.contract;
+        recordLevels(contract, getOpenInterest(contract), trade.openInterest, trade.stamp, trade.price);
+        if (contractEvents[contract].openInterestStamp == 0) {
+            setOpenInterest(contract, trade.stamp, trade.openInterest);
+        }
+        addTrade(trade, anchors[contract].stamp());
     }
 
     /** Sets the share of {@code trade}, and adds it unless it is a repetition. */
     void addTrade(TradeWindow.Trade trade, long basisAnchorStamp) {
         long minVolume = computeMinVolume(trade.contract, trade.openInterest);
         trade.share = (int) Math.min(MEDIAN_SHARE, -Math.floorDiv(-trade.quantity * FULL_SHARE, minVolume));
+        ContractEvents own = contractEvents[trade.contract];
+        own.addTrade(trade, basisAnchorStamp);
         if (trade.limitVersion != NOT_LEAD) {
-            getLeadWindow(trade.contract).addTrade(trade);
+            // Next to refuted trades, a claim can displace one from its contract's window that the product's window
+            // still has.
+            if (own.mayHaveRefutedTrades
+                    || findLargerContract(trade.contract, trade.stamp, trade.openInterest) != NO_CONTRACT) {
+                outdatedLeadWindows.set(products[trade.contract]);
+            } else {
+                leadWindows[products[trade.contract]].addTrade(trade);
+            }
         }
-        TradeWindow window = windows[trade.contract];
-        if (!window.isAtOrAfter(window.getTradeCount() - 1, trade.closedDay, trade.stamp + 1)) {
-            basisAnchorStamps[trade.contract] = basisAnchorStamp;
-        }
-        window.addTrade(trade);
         observeEvent(trade.contract, trade.stamp);
+    }
+
+    /** Ignores a repeated or outdated open interest. */
+    void setOpenInterest(int contract, long stamp, long openInterest) {
+        ContractEvents own = contractEvents[contract];
+        if (stamp > own.openInterestStamp) {
+            own.openInterestStamp = stamp;
+            own.openInterest = openInterest;
+            observeEvent(contract, stamp);
+        }
+    }
+
+    void setLevelPeriod(int contract, int level, long startStamp, long endStamp, long price) {
+        if (contractEvents[contract].levels.setPeriod(level, startStamp, endStamp, price)) {
+            outdatedLeadWindows.set(products[contract]);
+        }
+    }
+
+    void clearTrades(int contract) {
+        contractEvents[contract].clearTrades();
+        outdatedLeadWindows.set(products[contract]);
+    }
+
+    /** Returns the contract that refutes the lead trade at {@code index}, or {@link #NO_CONTRACT}. */
+    int findRefutingContract(TradeWindow window, int index) {
+        return window.getLimitVersion(index) == NOT_LEAD
+                ? NO_CONTRACT
+                : findLargerContract(window.getContract(index), window.getStamp(index), window.getOpenInterest(index));
+    }
+
+    /** Returns the price at which {@code refuting} outgrew the contract of the trade at {@code index}. */
+    long getRefutingPrice(int refuting, TradeWindow window, int index) {
+        return contractEvents[refuting].levels.getStartPrice(
+                convertLots(window.getOpenInterest(index), window.getContract(index), refuting));
     }
 
     /** Returns whether there is a trade at {@code index}, and it is later than the anchor of {@code contract}. */
@@ -223,35 +311,26 @@ public final class MarkEvents {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        for (long[] values : List.of(latestStamps, baseLots, basisAnchorStamps)) {
-            Snapshots.writeLongs(output, values);
-        }
+        Snapshots.writeLongs(output, latestStamps);
+        Snapshots.writeLongs(output, baseLots);
         for (int contract = 0; contract < anchors.length; contract++) {
-            Anchor anchor = anchors[contract];
-            output.writeInt(anchor.closedDay());
-            Snapshots.writeLongs(output, anchor.stamp(), anchor.commandStamp(), anchor.price(), anchor.openInterest());
-            windows[contract].writeSnapshot(output);
-        }
-        for (TradeWindow window : leadWindows) {
-            window.writeSnapshot(output);
+            anchors[contract].writeSnapshot(output);
+            contractEvents[contract].writeSnapshot(output);
         }
     }
 
     void readSnapshot(DataInput input) throws IOException {
+        outdatedLeadWindows.set(0, leads.length);
+        Arrays.setAll(contractEvents, contract -> new ContractEvents());
         if (Snapshots.getVersion(input) < 4) {
             readVersion3Snapshot(input);
             return;
         }
-        for (long[] values : List.of(latestStamps, baseLots, basisAnchorStamps)) {
-            Snapshots.readLongs(input, values);
-        }
+        Snapshots.readLongs(input, latestStamps);
+        Snapshots.readLongs(input, baseLots);
         for (int contract = 0; contract < anchors.length; contract++) {
-            anchors[contract] =
-                    new Anchor(input.readInt(), input.readLong(), input.readLong(), input.readLong(), input.readLong());
-            windows[contract].readSnapshot(input);
-        }
-        for (TradeWindow window : leadWindows) {
-            window.readSnapshot(input);
+            anchors[contract] = Anchor.readSnapshot(input);
+            contractEvents[contract].readSnapshot(input);
         }
         IntStream.range(0, leads.length).forEach(this::selectLead);
     }
@@ -284,7 +363,8 @@ public final class MarkEvents {
         int[] latestLeads = leads.clone();
         for (int contract = 0; contract < anchors.length; contract++) {
             long openInterest = getOpenInterest(contract);
-            windows[contract].clear();
+            clearTrades(contract);
+            contractEvents[contract].isProvisional = trades[contract].length > 0;
             for (TradeWindow.Trade trade : trades[contract]) {
                 trade.openInterest = openInterest;
                 trade.limitVersion = latestLeads[products[contract]] == contract ? 0 : NOT_LEAD;
@@ -307,34 +387,42 @@ public final class MarkEvents {
         return trade;
     }
 
-    private void sendTrade(TradeWindow window, int index, long firstStamp, MessageWriter writer, int group) {
-        if (window.getStamp(index) < firstStamp) {
-            return;
+    private void recordLevels(int contract, long previousLots, long lots, long stamp, long price) {
+        if (contractEvents[contract].levels.recordChange(previousLots, lots, stamp, price)) {
+            outdatedLeadWindows.set(products[contract]);
         }
-        if (window.getLimitVersion(index) != NOT_LEAD && window.getBasis(index) == 0) {
-            writer.begin(leadTradeEncoder)
-                    .price(window.getPrice(index))
-                    .stamp(window.getStamp(index))
-                    .openInterest(window.getOpenInterest(index))
-                    .closedDay(window.getClosedDay(index))
-                    .contract(window.getContract(index))
-                    .quantity(window.getQuantity(index))
-                    .limitVersion(window.getLimitVersion(index));
-            writer.send(group, leadTradeEncoder);
-            return;
+    }
+
+    private void rebuildLeadWindow(int product) {
+        leadWindows[product].clear();
+        for (int contract : productContracts[product]) {
+            ContractEvents own = contractEvents[contract];
+            own.mayHaveRefutedTrades = IntStream.range(0, own.window.getTradeCount())
+                    .anyMatch(index -> findRefutingContract(own.window, index) != NO_CONTRACT);
+            for (int index = 0; index < own.claimedWindow.getTradeCount(); index++) {
+                if (findRefutingContract(own.claimedWindow, index) == NO_CONTRACT) {
+                    own.claimedWindow.copyTrade(index, copiedTrade);
+                    leadWindows[product].addTrade(copiedTrade);
+                } else {
+                    own.mayHaveRefutedTrades = true;
+                }
+            }
         }
-        writer.begin(tradeEncoder)
-                .price(window.getPrice(index))
-                .stamp(window.getStamp(index))
-                .closedDay(window.getClosedDay(index))
-                .contract(window.getContract(index))
-                .quantity(window.getQuantity(index))
-                .openInterest(window.getOpenInterest(index))
-                .impliedPrice(window.getImpliedPrice(index))
-                .basis(window.getBasis(index))
-                .basisAnchorStamp(basisAnchorStamps[window.getContract(index)])
-                .limitVersion(window.getLimitVersion(index));
-        writer.send(group, tradeEncoder);
+    }
+
+    private int findLargerContract(int contract, long stamp, long openInterest) {
+        for (int other : productContracts[products[contract]]) {
+            if (other != contract
+                    && contractEvents[other].levels.wasAbove(convertLots(openInterest, contract, other), stamp)) {
+                return other;
+            }
+        }
+        return NO_CONTRACT;
+    }
+
+    /** Returns the lots of {@code target} that have the weight of {@code lots} of {@code source}. */
+    private double convertLots(long lots, int source, int target) {
+        return (double) lots * weights[source] / weights[target];
     }
 
     private long computeMinVolume(int contract, long openInterest) {

@@ -13,8 +13,8 @@ import java.util.List;
  * The settlement prices, limits and expiries from which a day's marks are computed. The reference data cannot serve: it has the next
  * day's prices before the engines have closed, and only the latest limits.
  *
- * <p>A product's <em>limit version</em> counts the day's changes that widened the limits of one of its contracts. All groups apply those
- * in the same order, so a trade can name the limits that applied to it.
+ * <p>Shard 0 numbers the day's changes of limits. A product's <em>limit version</em> is the number of the latest that widened the limits
+ * of one of its contracts, so a trade can name the limits that applied to it.
  */
 final class MarkTerms {
     private record Version(int limitVersion, Contract contract) {}
@@ -42,16 +42,27 @@ final class MarkTerms {
         addContracts(referenceData);
     }
 
-    /** Narrower limits are ignored, because a mark that stopped at them would move against the trades. */
-    void widenLimits(int contract, long lowerLimit, long upperLimit) {
+    /**
+     * Narrower limits are ignored, because a mark that stopped at them would move against the trades. A change of an earlier release has
+     * no {@code limitVersion} above 0. Groups that applied it before their upgrade know only its limits, so it replaces the earlier ones.
+     */
+    void changeLimits(int contract, long lowerLimit, long upperLimit, int limitVersion) {
         Contract widest = getWidestTerms(contract);
-        if (lowerLimit < widest.lowerLimit() || upperLimit > widest.upperLimit()) {
+        if (limitVersion <= 0) {
+            versions.get(contract)
+                    .set(0, new Version(0, widest.withPrices(widest.settlementPrice(), lowerLimit, upperLimit)));
+        } else if (lowerLimit < widest.lowerLimit() || upperLimit > widest.upperLimit()) {
             Contract widened = widest.withPrices(
                     widest.settlementPrice(),
                     Math.min(lowerLimit, widest.lowerLimit()),
                     Math.max(upperLimit, widest.upperLimit()));
-            versions.get(contract).add(new Version((int) ++limitVersions[widest.product()], widened));
+            versions.get(contract).add(new Version(limitVersion, widened));
+            limitVersions[widest.product()] = Math.max(limitVersions[widest.product()], limitVersion);
         }
+    }
+
+    int getNextLimitVersion() {
+        return (int) Arrays.stream(limitVersions).max().orElse(0) + 1;
     }
 
     int getLimitVersion(int product) {

@@ -45,6 +45,16 @@ final class TradeWindow {
         long openInterest;
         long impliedPrice;
         long basis;
+
+        /** Sets the fields that do not depend on other trades. */
+        void setMatch(int contract, int closedDay, long stamp, long price, int quantity, long openInterest) {
+            this.contract = contract;
+            this.closedDay = closedDay;
+            this.stamp = stamp;
+            this.price = price;
+            this.quantity = quantity;
+            this.openInterest = openInterest;
+        }
     }
 
     /** The window keeps the fewest latest trades whose shares reach {@code retainedShare}. */
@@ -128,6 +138,20 @@ final class TradeWindow {
             startOffset += FIELD_COUNT;
             tradeCount--;
         }
+    }
+
+    /** Copies the trade at {@code index} into {@code target}. */
+    void copyTrade(int index, Trade target) {
+        target.closedDay = getClosedDay(index);
+        target.stamp = getStamp(index);
+        target.contract = getContract(index);
+        target.limitVersion = getLimitVersion(index);
+        target.price = getPrice(index);
+        target.quantity = getQuantity(index);
+        target.share = getShare(index);
+        target.openInterest = getOpenInterest(index);
+        target.impliedPrice = getImpliedPrice(index);
+        target.basis = getBasis(index);
     }
 
     void clear() {

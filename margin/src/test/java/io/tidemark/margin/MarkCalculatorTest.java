@@ -6,14 +6,15 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.MarkTradeEncoder;
+import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MarkCalculatorTest {
     private static final int FRONT = 0;
@@ -111,19 +112,67 @@ class MarkCalculatorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B123: each group judges the trades of release 0.3.0 by the lead that it knows",
-            withExceptions = AssertionError.class)
-    void tradesOfThePreviousReleaseGiveTheSameMarksInAnyOrder() {
-        var reordered = new MarkCalculator(new Exchange(DATA));
-        UnsafeBuffer first = encodePreviousTrade(MINI, 1, "3", 200);
-        UnsafeBuffer second = encodePreviousTrade(FRONT, 2, "2", 1_000);
-        calculator.addTrade(first, 0);
-        calculator.addTrade(second, 0);
-        reordered.addTrade(second, 0);
-        reordered.addTrade(first, 0);
+    void tradesOfThePreviousReleaseGiveTheSameMarksInAnyOrderOnceTheirEnginesHaveResentThem() {
+        List<MarkCalculator> groups = Stream.generate(() -> new MarkCalculator(new Exchange(DATA)))
+                .limit(4)
+                .toList();
+        List<UnsafeBuffer> trades =
+                List.of(encodePreviousTrade(MINI, 1, "3", 200), encodePreviousTrade(FRONT, 2, "2", 1_000));
+        for (int group = 0; group < groups.size(); group++) {
+            groups.get(group).addTrade(trades.get(group % 2), 0);
+            groups.get(group).addTrade(trades.get(1 - group % 2), 0);
+        }
+        assertThat(listMarks(groups.get(2))).isNotEqualTo(listMarks(groups.get(3)));
 
-        assertThat(listMarks(reordered)).isEqualTo(listMarks(calculator));
+        for (int contract : List.of(FRONT, MINI)) {
+            MarkEvents engine = groups.get(contract).getEvents();
+            engine.confirmTrades(contract, 3, Prices.parse("2"));
+            groups.stream()
+                    .filter(target -> target != groups.get(contract))
+                    .forEach(target -> engine.sendTrades(0, own -> own == contract, 0, createWriter(target), 0));
+        }
+
+        assertThat(groups).map(MarkCalculatorTest::listMarks).containsOnly(List.of("2", "3", "4"));
+    }
+
+    @Test
+    void resentTradesReplaceThoseOfThePreviousReleaseInOneStep() {
+        var engine = new MarkCalculator(new Exchange(DATA));
+        for (MarkCalculator target : List.of(engine, calculator)) {
+            target.addTrade(encodePreviousTrade(MINI, 1, "3", 1_000), 0);
+            target.addTrade(encodePreviousTrade(MINI, 2, "5", 1_000), 0);
+        }
+        List<String> expectedMarks = listMarks(engine);
+        engine.getEvents().confirmTrades(MINI, 3, Prices.parse("3"));
+
+        var writer = new MessageWriter((group, buffer, offset, length) -> {
+            calculator.addTrade(buffer, offset);
+            assertThat(listMarks(calculator)).isEqualTo(expectedMarks);
+        });
+        engine.getEvents().sendTrades(0, any -> true, 0, writer, 0);
+
+        calculator.addTrade(encodePreviousTrade(MINI, 0, "9", 1_000), 0);
+        assertThat(listMarks(calculator)).isEqualTo(expectedMarks);
+    }
+
+    @Test
+    void limitsOfThePreviousReleaseGiveTheSameMarksBeforeAndAfterTheUpgrade() {
+        long lowerLimit = Prices.parse("1");
+        long upperLimit = Prices.parse("20");
+        var updated = new MarkCalculator(new Exchange(
+                DATA.applyAll(List.of(new ReferenceUpdate.SetPriceLimits("BACK", lowerLimit, upperLimit)))));
+        calculator.onPriceLimits(BACK, lowerLimit, upperLimit, ReferenceChangeDecoder.limitVersionNullValue());
+
+        for (int stamp = 1; stamp <= 2; stamp++) {
+            updated.recordTrade(FRONT, 0, stamp, Prices.parse(stamp == 1 ? "12" : "-8"), 100, 100);
+            updated.getEvents().sendTrades(0, any -> true, 0, createWriter(calculator), 0);
+
+            assertThat(listMarks(calculator)).isEqualTo(listMarks(updated)).endsWith(stamp == 1 ? "14" : "1");
+        }
+    }
+
+    private static MessageWriter createWriter(MarkCalculator receiver) {
+        return new MessageWriter((group, buffer, offset, length) -> receiver.addTrade(buffer, offset));
     }
 
     private static UnsafeBuffer encodePreviousTrade(int contract, long stamp, String price, long openInterest) {
@@ -148,8 +197,7 @@ class MarkCalculatorTest {
             calculator.recordTrade(contract, 0, stamp, price, random.nextInt(1, 30), openInterest);
 
             var receiver = new MarkCalculator(new Exchange(DATA));
-            var writer = new MessageWriter((group, buffer, offset, length) -> receiver.addTrade(buffer, offset));
-            calculator.getEvents().sendTrades(0, any -> true, 0, writer, 0);
+            calculator.getEvents().sendTrades(0, any -> true, 0, createWriter(receiver), 0);
 
             assertThat(listMarks(receiver)).isEqualTo(listMarks(calculator));
         }

@@ -5,17 +5,23 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The trades of one product, and the marks that {@code docs/formats.md} derives from them. */
 final class ProductTrades {
@@ -25,9 +31,9 @@ final class ProductTrades {
     private static final int PRICE_SCALE = 9;
 
     /** The share of a trade of exactly the minimum volume. */
-    private static final long FULL_SHARE = 1_000_000_000;
+    static final long FULL_SHARE = 1_000_000_000;
 
-    private static final long MEDIAN_SHARE = 2 * FULL_SHARE - 1;
+    static final long MEDIAN_SHARE = 2 * FULL_SHARE - 1;
 
     /** Whether a trade's contract was the lead at that trade. */
     private enum Role {
@@ -46,7 +52,11 @@ final class ProductTrades {
     /** By trade id, which an engine assigns in increasing order. */
     private final Map<Contract, NavigableMap<Long, Trade>> tradesByContract = new HashMap<>();
 
+    private final Set<Contract> markedContracts = new HashSet<>();
     private long latestUs = Long.MIN_VALUE;
+
+    /** Built by the first {@link #findMark} after a trade. */
+    private @Nullable MarkReplay replay;
 
     ProductTrades(Map<Contract, Long> carriedOpenInterests) {
         this.carriedOpenInterests = carriedOpenInterests;
@@ -68,7 +78,12 @@ final class ProductTrades {
     /** The trade happened no later than {@code receivedUs}. */
     void addTrade(Contract contract, long tradeId, Trade trade, long receivedUs) {
         getTrades(contract).put(tradeId, trade);
+        replay = null;
         latestUs = trade.isIndependent() ? Math.max(latestUs, receivedUs) : latestUs;
+    }
+
+    void addOperatorMark(Contract contract) {
+        markedContracts.add(contract);
     }
 
     boolean areAllBefore(long timeUs) {
@@ -87,6 +102,15 @@ final class ProductTrades {
      * reached an engine at each of its own, which a history does not show.
      */
     Optional<BigDecimal> findMark(Contract contract) {
+        long engineCount = tradesByContract.entrySet().stream()
+                .filter(entry -> entry.getValue().values().stream().anyMatch(Trade::isIndependent))
+                .map(entry -> entry.getKey().engine())
+                .distinct()
+                .count();
+        if (engineCount == 1 && markedContracts.isEmpty()) {
+            replay = replay == null ? replayTrades() : replay;
+            return Optional.of(replay.computeMark(contract));
+        }
         Map<Contract, List<CountedTrade>> countedTrades = countTrades();
         List<Contract> leads = countedTrades.keySet().stream()
                 .filter(each -> countedTrades.getOrDefault(each, List.of()).stream()
@@ -96,7 +120,8 @@ final class ProductTrades {
                 || leads.stream()
                         .map(countedTrades::get)
                         .flatMap(List::stream)
-                        .anyMatch(trade -> trade.role() == Role.UNKNOWN)) {
+                        .anyMatch(trade -> trade.role() == Role.UNKNOWN)
+                || leads.stream().anyMatch(this::mayHaveMarkedBasis)) {
             return Optional.empty();
         }
         BigDecimal moveSum = BigDecimal.ZERO;
@@ -110,7 +135,7 @@ final class ProductTrades {
                         price.subtract(contract.settlementPrice()).multiply(BigDecimal.valueOf(trade.share())));
             }
         }
-        BigDecimal implied = roundTowardSettlement(contract, moveSum, BigDecimal.valueOf(FULL_SHARE));
+        BigDecimal implied = roundAverage(contract, contract.settlementPrice(), moveSum);
         Stream<CountedTrade> ownTrades = countedTrades.getOrDefault(contract, List.of()).stream();
         NavigableMap<BigDecimal, Long> sharesByPrice = new TreeMap<>(Map.of(implied, MEDIAN_SHARE));
         for (CountedTrade trade : selectLatest(ownTrades, MEDIAN_SHARE)) {
@@ -120,8 +145,49 @@ final class ProductTrades {
         return Optional.of(findMedian(sharesByPrice)).filter(price -> leads.isEmpty() || price.compareTo(implied) == 0);
     }
 
-    /** Returns the independent trades of each contract, newest first. */
-    private Map<Contract, List<CountedTrade>> countTrades() {
+    /** All independent trades are on one engine, so their ids order them, and that engine knows every published open interest. */
+    private MarkReplay replayTrades() {
+        NavigableMap<Long, Contract> contractsByTrade = new TreeMap<>();
+        tradesByContract.forEach(
+                (contract, trades) -> trades.keySet().forEach(id -> contractsByTrade.put(id, contract)));
+        Map<Contract, Long> openInterests = new HashMap<>(carriedOpenInterests);
+        Map<Contract, Long> publishedInterests = new LinkedHashMap<>(carriedOpenInterests);
+        var result = new MarkReplay(contract -> computeMinVolume(contract, /* openInterest= */ 0));
+        contractsByTrade.forEach((tradeId, contract) -> {
+            Trade trade = Objects.requireNonNull(getTrades(contract).get(tradeId));
+            long openInterest = openInterests.merge(contract, trade.openInterestChange(), Long::sum);
+            if (trade.isIndependent()) {
+                publishedInterests.put(contract, openInterest);
+                Contract lead = Collections.max(
+                                publishedInterests.entrySet(),
+                                Comparator.comparingDouble(entry -> (double) entry.getValue()
+                                        * entry.getKey().weight()))
+                        .getKey();
+                result.addTrade(
+                        contract,
+                        trade.price(),
+                        trade.lots(),
+                        computeShare(contract, trade, openInterest),
+                        lead.equals(contract));
+            }
+        });
+        return result;
+    }
+
+    /** Returns whether operators' marks of {@code lead} and of a previous lead can have become a basis. */
+    private boolean mayHaveMarkedBasis(Contract lead) {
+        Map<Contract, LongSummaryStatistics> ranges = computeOpenInterestRanges();
+        return markedContracts.size() > 1
+                && markedContracts.contains(lead)
+                && findRole(lead, Objects.requireNonNull(ranges.get(lead)).getMin(), ranges) != Role.LEAD;
+    }
+
+    private long computeShare(Contract contract, Trade trade, long openInterest) {
+        long volume = computeMinVolume(contract, openInterest);
+        return (trade.lots() * FULL_SHARE + volume - 1) / volume;
+    }
+
+    private Map<Contract, LongSummaryStatistics> computeOpenInterestRanges() {
         Map<Contract, LongSummaryStatistics> ranges = new LinkedHashMap<>();
         carriedOpenInterests.forEach((contract, carried) -> {
             var range = new LongSummaryStatistics();
@@ -133,6 +199,12 @@ final class ProductTrades {
             }
             ranges.put(contract, range);
         });
+        return ranges;
+    }
+
+    /** Returns the independent trades of each contract, newest first. */
+    private Map<Contract, List<CountedTrade>> countTrades() {
+        Map<Contract, LongSummaryStatistics> ranges = computeOpenInterestRanges();
         Map<Contract, List<CountedTrade>> countedTrades = new HashMap<>();
         carriedOpenInterests.forEach((contract, carried) -> {
             Deque<CountedTrade> counted = new ArrayDeque<>();
@@ -140,10 +212,9 @@ final class ProductTrades {
             for (Trade trade : getTrades(contract).values()) {
                 openInterest += trade.openInterestChange();
                 if (trade.isIndependent()) {
-                    long volume = computeMinVolume(contract, openInterest);
                     counted.addFirst(new CountedTrade(
                             trade.price(),
-                            (trade.lots() * FULL_SHARE + volume - 1) / volume,
+                            computeShare(contract, trade, openInterest),
                             findRole(contract, openInterest, ranges)));
                 }
             }
@@ -185,7 +256,7 @@ final class ProductTrades {
         return selected;
     }
 
-    private static BigDecimal findMedian(NavigableMap<BigDecimal, Long> sharesByPrice) {
+    static BigDecimal findMedian(NavigableMap<BigDecimal, Long> sharesByPrice) {
         long shareSum = 0;
         for (Map.Entry<BigDecimal, Long> entry : sharesByPrice.entrySet()) {
             shareSum += entry.getValue();
@@ -213,14 +284,14 @@ final class ProductTrades {
         return tradesByContract.computeIfAbsent(contract, key -> new TreeMap<>());
     }
 
-    private static BigDecimal roundTowardSettlement(Contract contract, BigDecimal moveSum, BigDecimal volume) {
-        BigDecimal settlement = contract.settlementPrice();
+    /** Returns {@code start} plus the average move, rounded to the tick toward {@code start}. {@code moveSum} is weighted by shares. */
+    static BigDecimal roundAverage(Contract contract, BigDecimal start, BigDecimal moveSum) {
+        BigDecimal volume = BigDecimal.valueOf(FULL_SHARE);
         boolean isRise = moveSum.signum() >= 0;
-        BigDecimal price = settlement
-                .multiply(volume)
+        BigDecimal price = start.multiply(volume)
                 .add(moveSum)
                 .divide(volume.multiply(contract.tickSize()), 0, isRise ? RoundingMode.FLOOR : RoundingMode.CEILING)
                 .multiply(contract.tickSize());
-        return isRise ? price.max(settlement) : price.min(settlement);
+        return isRise ? price.max(start) : price.min(start);
     }
 }

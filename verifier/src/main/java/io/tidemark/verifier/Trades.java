@@ -54,6 +54,7 @@ final class Trades {
 
     void addOperatorMark(Contract contract, CsvRow request) {
         lastOperatorMarks.put(contract, request);
+        getTrades(contract.product()).addOperatorMark(contract);
         addPrice(contract, request.getDecimal("price"));
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ProductTradesTest {
     private ProductTrades trades;
     private Contract front;
+    private Contract next;
     private Contract back;
 
     @BeforeEach
@@ -26,12 +28,14 @@ class ProductTradesTest {
         Files.writeString(directory.resolve("contracts.csv"), """
                 contract,product,engine,multiplier,tick_size,settlement_price,lower_limit,upper_limit,min_margin,weight
                 FRONT,P,0,10,0.5,100,90,110,0,1
+                NEXT,P,0,10,0.5,100,90,110,0,1
                 BACK,P,1,10,0.5,102,92,112,0,1
                 """);
         Files.writeString(directory.resolve("members.csv"), "member,equity\n");
         Files.writeString(directory.resolve("accounts.csv"), "account,member,gateway,group\n");
         var exchange = new ExchangeFiles(directory);
         front = exchange.contracts.get("FRONT");
+        next = exchange.contracts.get("NEXT");
         back = exchange.contracts.get("BACK");
         trades = new ProductTrades(Map.of(front, 100L, back, 0L));
     }
@@ -58,8 +62,53 @@ class ProductTradesTest {
         assertThat(findMark(back)).isEmpty();
     }
 
+    @Test
+    void rollOnOneEngineAfterAFallMovesNoMark() {
+        trades = new ProductTrades(Map.of(front, 100L, next, 90L, back, 0L));
+        addTrade(1, front, 93, 50);
+
+        addTrade(2, next, 93, 11, /* openInterestChange= */ 11);
+
+        assertThat(Stream.of(front, next, back).map(this::findMark))
+                .map(Optional::orElseThrow)
+                .containsExactly(93.0, 93.0, 95.0);
+    }
+
+    @Test
+    void rollOnOneEngineKeepsABasis() {
+        trades = new ProductTrades(Map.of(front, 100L, next, 90L, back, 0L));
+        addTrade(1, next, 95, 50);
+        addTrade(2, front, 100, 20);
+
+        addTrade(3, next, 95, 20, /* openInterestChange= */ 20);
+        addTrade(4, next, 97, 55);
+
+        assertThat(Stream.of(front, next, back).map(this::findMark))
+                .map(Optional::orElseThrow)
+                .containsExactly(102.0, 97.0, 104.0);
+    }
+
+    @Test
+    void marksOfTwoContractsBeforeARollLeaveAThirdUnknown() {
+        trades = new ProductTrades(Map.of(front, 100L, next, 90L, back, 0L));
+        trades.addOperatorMark(front);
+        trades.addOperatorMark(next);
+
+        addTrade(1, next, 95, 60, /* openInterestChange= */ 60);
+
+        assertThat(findMark(back)).isEmpty();
+    }
+
     private void addTrade(long tradeId, Contract contract, long price, long lots) {
-        trades.addTrade(contract, tradeId, new ProductTrades.Trade(BigDecimal.valueOf(price), lots, 0, true), 0);
+        addTrade(tradeId, contract, price, lots, /* openInterestChange= */ 0);
+    }
+
+    private void addTrade(long tradeId, Contract contract, long price, long lots, long openInterestChange) {
+        trades.addTrade(
+                contract,
+                tradeId,
+                new ProductTrades.Trade(BigDecimal.valueOf(price), lots, openInterestChange, true),
+                0);
     }
 
     private Optional<Double> findMark(Contract contract) {

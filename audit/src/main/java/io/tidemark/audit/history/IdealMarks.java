@@ -3,8 +3,10 @@ package io.tidemark.audit.history;
 import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.MarkCalculator;
+import io.tidemark.margin.MarkEvents;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.workload.history.HistoryRow;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The marks that follow from fills and operators' marks in the order of a history, without delay. */
@@ -36,9 +38,11 @@ public final class IdealMarks {
 
     public void addOperatorMark(int contract, long price) {
         long stamp = ++eventCount;
-        calculator
-                .getEvents()
-                .setAnchor(contract, new Anchor(/* closedDay= */ 0, stamp, stamp, price, openInterests[contract]));
+        MarkEvents events = calculator.getEvents();
+        events.recordOpenInterest(contract, stamp, openInterests[contract], price);
+        calculator.recordOperatorMark(
+                contract, new Anchor(/* closedDay= */ 0, stamp, stamp, price, openInterests[contract]));
+        IntStream.of(events.getContracts(events.getProduct(contract))).forEach(calculator::reviseAnchor);
         publishMarks(contract);
     }
 

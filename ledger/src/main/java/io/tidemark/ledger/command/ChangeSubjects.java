@@ -35,10 +35,8 @@ public final class ChangeSubjects {
     private static final String HALT = "halt of product ";
     private static final String MARGIN_RATE = "margin rate of ";
 
-    /** The index of a product follows. Its trades name their limits by the number of earlier changes. */
+    // The name of a contract follows.
     private static final String PRICE_LIMITS = "price limits of ";
-
-    /** The name of a contract follows. */
     private static final String LISTING = "listing of ";
 
     private final Set<String> writtenSubjects = new HashSet<>();
@@ -51,7 +49,7 @@ public final class ChangeSubjects {
             var buffer = new UnsafeBuffer(message);
             int templateId = Messages.getTemplateId(buffer, 0);
             if (templateId == ReferenceChangeDecoder.TEMPLATE_ID) {
-                ExchangeSettings.decodeReferenceChange(buffer, 0).forEach(update -> addSubjects(update, referenceData));
+                ExchangeSettings.decodeReferenceChange(buffer, 0).forEach(this::addSubjects);
             } else if (templateId == MemberTokenDecoder.TEMPLATE_ID) {
                 writtenSubjects.add("token of member "
                         + Messages.wrapDecoder(new MemberTokenDecoder(), buffer, 0)
@@ -82,17 +80,14 @@ public final class ChangeSubjects {
         return isHalt;
     }
 
-    private void addSubjects(ReferenceUpdate update, ReferenceData referenceData) {
+    private void addSubjects(ReferenceUpdate update) {
         isHalt = update instanceof ReferenceUpdate.SetMarketHalt || update instanceof ReferenceUpdate.SetProductHalt;
         if (update instanceof ReferenceUpdate.SetMarginRate) {
             readSubjects.add(MARGIN_TERMS);
         }
         if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
             readSubjects.addAll(List.of(DAILY_PRICES, LISTING + limits.contract()));
-            writtenSubjects.add(PRICE_LIMITS
-                    + referenceData
-                            .getContract(referenceData.requireContract(limits.contract()))
-                            .product());
+            writtenSubjects.add(PRICE_LIMITS + limits.contract());
         } else {
             writtenSubjects.addAll(listWrittenSubjects(update));
         }

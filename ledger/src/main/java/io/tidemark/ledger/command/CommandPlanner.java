@@ -149,15 +149,18 @@ public final class CommandPlanner {
         for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
             parts.add(List.of(new ReferenceUpdate.SetDailyPrices(rows)));
         }
-        List<byte[]> messages = new ArrayList<>(ExchangeSettings.encodeReferenceChanges(parts));
+        List<byte[]> messages = new ArrayList<>(ExchangeSettings.encodeReferenceChanges(parts, /* limitVersion= */ 0));
         messages.add(Messages.encode(new CloseDayEncoder(), closeDay -> closeDay.tradingDay(tradingDay.getAsInt())));
         return new ChangePlan(ChangePlan.Kind.SETTLEMENT, messages, listOrderedStages());
     }
 
     private ChangePlan planUpdates(List<? extends ReferenceUpdate> updates, byte[]... trailingMessages) {
         settings.getReferenceData().applyAll(updates);
+        int limitVersion = updates.stream().anyMatch(ReferenceUpdate.SetPriceLimits.class::isInstance)
+                ? marks.getNextLimitVersion()
+                : 0;
         List<byte[]> messages = Stream.concat(
-                        ExchangeSettings.encodeReferenceChanges(splitRows(updates)).stream(),
+                        ExchangeSettings.encodeReferenceChanges(splitRows(updates), limitVersion).stream(),
                         Stream.of(trailingMessages))
                 .toList();
         boolean addsIndexes = updates.stream()

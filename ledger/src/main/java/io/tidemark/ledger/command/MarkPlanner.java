@@ -17,6 +17,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Plans operators' marks, and the first anchors of listed contracts. It changes no state. */
@@ -34,11 +36,14 @@ final class MarkPlanner {
         return createPlan(referenceData.getContract(index), List.of(encodeMark(index, command.price())));
     }
 
-    /** One engine anchors all contracts, so that each shard receives them in one publication. */
+    /** One engine anchors all contracts, so that each shard receives them in one publication. The lead is first, because the engine measures the others against it. */
     ChangePlan planProductMark(Command.SetProductMark command, ReferenceData referenceData) {
         int markedIndex = requireValidMark(new Command.SetMark(command.contract(), command.price()), referenceData);
         Contract marked = referenceData.getContract(markedIndex);
-        List<byte[]> messages = IntStream.range(0, referenceData.getContractCount())
+        int lead = Objects.requireNonNull(marks.findLead(marked.product())).contract();
+        List<byte[]> messages = IntStream.concat(
+                        IntStream.of(lead), IntStream.range(0, referenceData.getContractCount()))
+                .distinct()
                 .filter(index -> referenceData.getContract(index).product() == marked.product()
                         && !referenceData.isExpired(index))
                 .mapToObj(index -> encodeMark(
@@ -66,10 +71,16 @@ final class MarkPlanner {
                 if (lead != null && lead.anchor().stamp() > 0) {
                     Anchor source = lead.anchor();
                     Contract leadTerms = referenceData.getContract(lead.contract());
-                    long price = listed.moveMark(
-                            listed.settlementPrice(), leadTerms, leadTerms.settlementPrice(), source.price());
+                    LongUnaryOperator conversion = price ->
+                            listed.moveMark(listed.settlementPrice(), leadTerms, leadTerms.settlementPrice(), price);
                     var anchor = new Anchor(
-                            source.closedDay(), source.stamp(), source.commandStamp(), price, /* openInterest= */ 0);
+                            source.closedDay(),
+                            source.stamp(),
+                            source.commandStamp(),
+                            conversion.applyAsLong(source.price()),
+                            /* openInterest= */ 0,
+                            conversion.applyAsLong(source.impliedPrice()),
+                            /* revision= */ 0);
                     messages.add(Messages.encode(
                             new MarkAnchorEncoder(),
                             message -> anchor.encodeMessage(message, index, /* wallTimeUs= */ 0)));

@@ -13,6 +13,9 @@ public interface MarkSource {
     /** Returns a stamp that orders a new command after all known marks of the contract's product. */
     long getNextCommandStamp(int contract);
 
+    /** Returns the number of a new change of price limits, by which trades name the limits that applied to them. */
+    int getNextLimitVersion();
+
     /**
      * Returns the product's unexpired contract with the largest open interest, or null if it has none. From the returned anchor, the lead trades
      * give that contract's mark.

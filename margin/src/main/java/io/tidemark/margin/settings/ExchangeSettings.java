@@ -112,6 +112,12 @@ public final class ExchangeSettings {
         return updates;
     }
 
+    /** Returns the number of a change of price limits, or a negative value if an earlier release encoded the {@code ReferenceChange}. */
+    public static int decodeLimitVersion(DirectBuffer buffer, int offset) {
+        return Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset)
+                .limitVersion();
+    }
+
     /** Appends to {@code updates}, and returns whether another part follows. */
     private static boolean readPart(DirectBuffer buffer, int offset, List<ReferenceUpdate> updates) {
         ReferenceChangeDecoder change = Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset);
@@ -161,17 +167,18 @@ public final class ExchangeSettings {
 
     /** Returns the {@code ReferenceChange} that carries {@code updates}. */
     public static byte[] encodeReferenceChange(List<? extends ReferenceUpdate> updates) {
-        return encodePart(updates, /* hasNextPart= */ false);
+        return encodePart(updates, /* limitVersion= */ 0, /* hasNextPart= */ false);
     }
 
     /** Returns one {@code ReferenceChange} for each of {@code parts}. No other may come between them. */
-    public static List<byte[]> encodeReferenceChanges(List<? extends List<? extends ReferenceUpdate>> parts) {
+    public static List<byte[]> encodeReferenceChanges(
+            List<? extends List<? extends ReferenceUpdate>> parts, int limitVersion) {
         return IntStream.range(0, parts.size())
-                .mapToObj(index -> encodePart(parts.get(index), index < parts.size() - 1))
+                .mapToObj(index -> encodePart(parts.get(index), limitVersion, index < parts.size() - 1))
                 .toList();
     }
 
-    private static byte[] encodePart(List<? extends ReferenceUpdate> updates, boolean hasNextPart) {
+    private static byte[] encodePart(List<? extends ReferenceUpdate> updates, int limitVersion, boolean hasNextPart) {
         var bytes = new ByteArrayOutputStream();
         try (var output = new DataOutputStream(bytes)) {
             for (ReferenceUpdate update : updates) {
@@ -185,7 +192,9 @@ public final class ExchangeSettings {
         }
         return Messages.encode(
                 new ReferenceChangeEncoder(),
-                change -> change.updateCount(updates.size()).putUpdates(bytes.toByteArray(), 0, bytes.size()));
+                change -> change.updateCount(updates.size())
+                        .limitVersion(limitVersion)
+                        .putUpdates(bytes.toByteArray(), 0, bytes.size()));
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {

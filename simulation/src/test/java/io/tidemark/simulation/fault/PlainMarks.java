@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
@@ -24,7 +25,14 @@ final class PlainMarks {
     private static final long FULL_SHARE = 1_000_000_000;
 
     private record Trade(
-            long number, int contract, long price, long share, boolean isLead, long impliedPrice, long basis) {}
+            long number,
+            int contract,
+            long price,
+            long lots,
+            long share,
+            boolean isLead,
+            long impliedPrice,
+            long basis) {}
 
     private final ReferenceData data;
 
@@ -32,6 +40,7 @@ final class PlainMarks {
     private final Deque<Trade> trades = new ArrayDeque<>();
 
     private final long[] anchors;
+    private final long[] anchorImpliedPrices;
     private final long[] anchorNumbers;
     private final long[] bases;
     private final long[] openInterests;
@@ -43,6 +52,7 @@ final class PlainMarks {
         anchors = data.getContracts().stream()
                 .mapToLong(Contract::settlementPrice)
                 .toArray();
+        anchorImpliedPrices = anchors.clone();
         anchorNumbers = new long[anchors.length];
         openInterests = exchange.computeOpenInterests();
         publishedInterests = openInterests.clone();
@@ -52,8 +62,20 @@ final class PlainMarks {
     void setAnchor(int contract, long price) {
         anchors[contract] = price;
         anchorNumbers[contract] = ++eventCount;
+        anchorImpliedPrices[contract] = price;
         bases[contract] = 0;
         publishedInterests[contract] = openInterests[contract];
+        int lead = findLead(contract);
+        List<Integer> untraded = streamProduct(contract)
+                .filter(other -> anchorNumbers[other] > 0
+                        && streamTrades(other).noneMatch(trade -> trade.isLead() || trade.contract() == other))
+                .toList();
+        for (int other : untraded) {
+            anchorImpliedPrices[other] = other == lead
+                    ? anchors[other]
+                    : data.getContract(other)
+                            .roundToward(convertPrice(lead, computeMark(lead) - bases[lead], other), anchors[other]);
+        }
     }
 
     void addTrade(AuditedEvent first, AuditedEvent second) {
@@ -76,11 +98,18 @@ final class PlainMarks {
         long volume = computeMinVolume(contract);
         long share = (first.quantity() * FULL_SHARE + volume - 1) / volume;
         trades.addFirst(new Trade(
-                ++eventCount, contract, first.price(), share, isLead, computeImpliedPrice(contract), bases[contract]));
+                ++eventCount,
+                contract,
+                first.price(),
+                first.quantity(),
+                share,
+                isLead,
+                averageLeadTrades(contract, 0),
+                bases[contract]));
     }
 
     long computeMark(int contract) {
-        long implied = computeImpliedPrice(contract);
+        long implied = averageLeadTrades(contract, 0);
         long adjusted = averageLeadTrades(contract, bases[contract]);
         var sharesByPrice = new TreeMap<Long, Long>();
         long missingShare = visitLatest(
@@ -93,7 +122,7 @@ final class PlainMarks {
                                         trade.price(), adjusted, trade.price() + implied - trade.impliedPrice())),
                         share,
                         Long::sum));
-        sharesByPrice.merge(adjusted, missingShare, Long::sum);
+        sharesByPrice.merge(carryAnchor(contract, adjusted), missingShare, Long::sum);
         return sharesByPrice.keySet().stream()
                 .filter(price -> sharesByPrice.headMap(price, true).values().stream()
                                 .mapToLong(Long::longValue)
@@ -104,13 +133,43 @@ final class PlainMarks {
     }
 
     long computeImpliedPrice(int contract) {
-        return averageLeadTrades(contract, 0);
+        long average = averageLeadTrades(contract, 0);
+        long ownLeadShare = streamTrades(contract)
+                .filter(trade -> trade.isLead() && trade.contract() == contract)
+                .mapToLong(Trade::share)
+                .sum();
+        return bases[contract] == 0 && ownLeadShare >= FULL_SHARE ? average : carryAnchor(contract, average);
+    }
+
+    private long carryAnchor(int contract, long target) {
+        long distance = anchors[contract] - anchorImpliedPrices[contract];
+        return distance == 0
+                ? target
+                : computeMedian(LongStream.of(anchors[contract], target, averageLeadTrades(contract, 0) + distance));
     }
 
     private long computeBasisChange(int contract, long price) {
-        Optional<Trade> leadTrade = streamTrades(contract).filter(Trade::isLead).findFirst();
-        if (leadTrade.isEmpty() || leadTrade.get().contract() == contract) {
-            return 0;
+        List<Trade> leadTrades = streamTrades(contract).filter(Trade::isLead).toList();
+        long distance = anchors[contract] - anchorImpliedPrices[contract];
+        LongStream.Builder differences =
+                LongStream.builder().add(computeMark(contract) - averageLeadTrades(contract, bases[contract]));
+        if (leadTrades.isEmpty()) {
+            boolean isLeadMarked = streamProduct(contract)
+                    .anyMatch(other -> anchorNumbers[other] >= anchorNumbers[contract]
+                            && anchors[other] == anchorImpliedPrices[other]);
+            differences.add(isLeadMarked ? distance : 0);
+            return selectCommonPart(differences.add(price - anchorImpliedPrices[contract]));
+        }
+        List<Trade> evidence = new ArrayList<>();
+        while (evidence.stream().mapToLong(Trade::lots).sum()
+                < computeBaseLots(leadTrades.get(0).contract())) {
+            if (evidence.size() == leadTrades.size()
+                    || leadTrades.get(evidence.size()).contract()
+                            != leadTrades.get(0).contract()
+                    || leadTrades.get(0).contract() == contract) {
+                return 0;
+            }
+            evidence.add(leadTrades.get(evidence.size()));
         }
         // A trade that has left the median's window is no evidence.
         List<Trade> window = new ArrayList<>();
@@ -118,22 +177,27 @@ final class PlainMarks {
                 streamTrades(contract).filter(trade -> trade.contract() == contract),
                 2 * FULL_SHARE - 1,
                 (trade, share) -> window.add(trade));
-        long leadPrice = convertPrice(leadTrade.get(), contract) + bases[contract];
-        long[] differences = {
-            computeMark(contract) - averageLeadTrades(contract, bases[contract]),
-            price - leadPrice,
-            window.stream()
-                    .filter(trade -> trade.number() < leadTrade.get().number())
-                    .mapToLong(trade -> trade.price() - leadPrice)
-                    .findFirst()
-                    .orElse(0)
-        };
-        return Math.max(0, LongStream.of(differences).min().orElseThrow())
-                + Math.min(0, LongStream.of(differences).max().orElseThrow());
+        Optional<Trade> before = window.stream()
+                .filter(trade ->
+                        trade.number() < evidence.get(evidence.size() - 1).number())
+                .findFirst();
+        for (Trade leadTrade : evidence) {
+            long leadPrice = convertPrice(leadTrade, contract) + bases[contract];
+            differences
+                    .add(price - leadPrice)
+                    .add(before.map(trade -> trade.price() - leadPrice).orElse(distance));
+        }
+        return selectCommonPart(differences);
+    }
+
+    /** Returns the value nearest to 0 if all have the same sign, and otherwise 0. */
+    private static long selectCommonPart(LongStream.Builder values) {
+        LongSummaryStatistics range = values.build().summaryStatistics();
+        return Math.max(0, range.getMin()) + Math.min(0, range.getMax());
     }
 
     private long averageLeadTrades(int contract, long basis) {
-        long anchor = addBasis(contract, anchors[contract], basis);
+        long anchor = addBasis(contract, anchorImpliedPrices[contract], basis);
         BigInteger[] moveSum = {BigInteger.ZERO};
         visitLatest(
                 streamTrades(contract).filter(Trade::isLead),
@@ -150,10 +214,13 @@ final class PlainMarks {
     }
 
     private long convertPrice(Trade trade, int index) {
+        return convertPrice(trade.contract(), trade.price() - trade.basis(), index);
+    }
+
+    private long convertPrice(int tradedIndex, long price, int index) {
         Contract contract = data.getContract(index);
-        Contract traded = data.getContract(trade.contract());
-        long price = trade.price() - trade.basis();
-        return index == trade.contract()
+        Contract traded = data.getContract(tradedIndex);
+        return index == tradedIndex
                 ? price
                 : contract.clampToLimits(
                         contract.followMove(contract.settlementPrice(), traded, traded.settlementPrice(), price),
@@ -189,13 +256,17 @@ final class PlainMarks {
     }
 
     private long computeMinVolume(int contract) {
+        return Math.max(computeBaseLots(contract), Math.min(500, publishedInterests[contract] / 2));
+    }
+
+    private long computeBaseLots(int contract) {
         int maxWeight = streamProduct(contract)
                 .mapToInt(other -> data.getContract(other).weight())
                 .max()
                 .orElseThrow();
         long baseLots =
                 (long) Math.ceil(20.0 * maxWeight / data.getContract(contract).weight());
-        return Math.max(Math.min(2_000, baseLots), Math.min(500, publishedInterests[contract] / 2));
+        return Math.min(2_000, baseLots);
     }
 
     private Stream<Integer> streamProduct(int contract) {
