@@ -6,7 +6,11 @@ import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
+import io.tidemark.protocol.wire.SetMarkDecoder;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -20,7 +24,8 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * </pre>
  *
  * A full queue drops its applied requests, whose events arrive without a retransmission. So a cancel that waits for
- * an unavailable engine does not block the orders behind it.
+ * an unavailable engine does not block the orders behind it. A mass cancel or a mark is kept aside, because a new session gets its
+ * result only for a retransmission.
  */
 final class RequestQueue {
     /** A slot holds one request, and in its last byte whether that is answered. */
@@ -28,6 +33,12 @@ final class RequestQueue {
 
     private static final int NO_CONTRACT = Integer.MAX_VALUE;
     private static final int INITIAL_CAPACITY = 1_024;
+
+    /** Bounds the memory if results never arrive, because the group has evicted them. */
+    private static final int MAX_OVERFLOW_COUNT = 1 << 16;
+
+    /** The applied requests below {@link #headId} that still wait for a {@code RequestResult}. */
+    private final NavigableMap<Long, byte[]> overflowById = new TreeMap<>();
 
     private final RequestBatchEncoder batch = new RequestBatchEncoder();
     private final UnsafeBuffer slots = new UnsafeBuffer(new byte[0]);
@@ -86,7 +97,7 @@ final class RequestQueue {
             if (capacity < maxCapacity) {
                 growSlots();
             } else if (headId < Math.min(appliedId, expectedId)) {
-                headId++;
+                dropHead();
             } else {
                 return ClientCore.QUEUE_FULL;
             }
@@ -144,6 +155,8 @@ final class RequestQueue {
         appliedId = Math.max(appliedId, requestId + 1);
         if (requestId >= headId) {
             slots.putByte(getFlagOffset(requestId), (byte) 1);
+        } else {
+            overflowById.remove(requestId);
         }
         while (headId < tailId && isAnswered(headId)) {
             headId++;
@@ -169,11 +182,19 @@ final class RequestQueue {
         }
         appliedId = nextRequestId;
         expectedId = nextRequestId;
-        sendId = headId;
+        sendId = overflowById.isEmpty() ? headId : overflowById.firstKey();
     }
 
     /** Encodes the next run of requests to send and returns its length, or 0 if there is none. */
     int encodeBatch(UnsafeBuffer frame) {
+        Map.Entry<Long, byte[]> overflow = overflowById.isEmpty() ? null : overflowById.ceilingEntry(sendId);
+        if (overflow != null) {
+            Messages.wrapEncoder(batch, frame, 0).clientId(clientId).firstRequestId(overflow.getKey());
+            int headerLength = Messages.getFixedLength(frame, 0);
+            frame.putBytes(headerLength, overflow.getValue());
+            sendId = overflow.getKey() + 1;
+            return headerLength + overflow.getValue().length;
+        }
         sendId = Math.max(sendId, Math.min(headId, expectedId));
         while (canSkip(sendId)) {
             sendId++;
@@ -191,6 +212,20 @@ final class RequestQueue {
         expectedId = Math.max(expectedId, sendId);
         writtenEndId = Math.max(writtenEndId, sendId);
         return length;
+    }
+
+    private void dropHead() {
+        int offset = getSlotOffset(headId);
+        int templateId = Messages.getTemplateId(slots, offset);
+        if (!isAnswered(headId)
+                && (templateId == MassCancelDecoder.TEMPLATE_ID || templateId == SetMarkDecoder.TEMPLATE_ID)) {
+            int endOffset = offset + Messages.getFixedLength(slots, offset);
+            overflowById.put(headId, Arrays.copyOfRange(slots.byteArray(), offset, endOffset));
+            if (overflowById.size() > MAX_OVERFLOW_COUNT) {
+                overflowById.pollFirstEntry();
+            }
+        }
+        headId++;
     }
 
     private boolean canSkip(long requestId) {

@@ -7,6 +7,9 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
+import io.tidemark.protocol.wire.MassCancelDecoder;
+import io.tidemark.protocol.wire.MassCancelEncoder;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -15,6 +18,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestQueueTest {
     private static final long CLIENT_ID = 1_000_003;
@@ -62,6 +67,30 @@ class RequestQueueTest {
                 .containsExactly(true, true, false);
     }
 
+    @ParameterizedTest(name = "the queue fills after the new session has opened: {0}")
+    @ValueSource(booleans = {false, true})
+    void massCancelWhoseResultIsLostIsRepeatedFromAFullQueue(boolean fillsAfterRewind) {
+        var queue = new RequestQueue(CLIENT_ID, 2);
+        queue.reserveId();
+        queue.append(new MassCancelEncoder()).account(7);
+        tryAppend(queue, 1);
+        assertThat(listSentRequests(queue)).containsExactly("0: mass cancel of 7", "1: cancel");
+        queue.markAnswered(CLIENT_ID + 1);
+
+        if (fillsAfterRewind) {
+            queue.rewindTo(CLIENT_ID + 2);
+        }
+        assertThat(tryAppend(queue, 2)).isTrue();
+        if (!fillsAfterRewind) {
+            queue.rewindTo(CLIENT_ID + 2);
+        }
+
+        assertThat(listSentRequests(queue)).containsExactly("0: mass cancel of 7", "2: cancel");
+        queue.markAnswered(CLIENT_ID);
+        queue.rewindTo(CLIENT_ID + 2);
+        assertThat(listSentRequests(queue)).containsExactly("2: cancel");
+    }
+
     @Test
     void requestAnsweredAfterItsSessionOpenedLeavesNoGap() {
         var queue = new RequestQueue(CLIENT_ID, 2);
@@ -87,6 +116,25 @@ class RequestQueueTest {
         queue.markAnswered(CLIENT_ID);
 
         assertThatThrownBy(() -> queue.rewindTo(CLIENT_ID)).hasMessageContaining("no longer knows client");
+    }
+
+    private static List<String> listSentRequests(RequestQueue queue) {
+        List<String> requests = new ArrayList<>();
+        var frame = new UnsafeBuffer(new byte[2_000]);
+        for (int length; (length = queue.encodeBatch(frame)) > 0; ) {
+            long number =
+                    Messages.wrapDecoder(new RequestBatchDecoder(), frame, 0).firstRequestId() - CLIENT_ID;
+            int offset = Messages.getFixedLength(frame, 0);
+            for (; offset < length; offset += Messages.getFixedLength(frame, offset)) {
+                String request = Messages.getTemplateId(frame, offset) == MassCancelDecoder.TEMPLATE_ID
+                        ? "mass cancel of "
+                                + Messages.wrapDecoder(new MassCancelDecoder(), frame, offset)
+                                        .account()
+                        : "cancel";
+                requests.add(number++ + ": " + request);
+            }
+        }
+        return requests;
     }
 
     private static boolean tryAppend(RequestQueue queue, long orderId) {
