@@ -64,6 +64,9 @@ public final class AdmissionControl {
     /** That period grows by this multiple of the outage, in which a gateway at 80% of its capacity applies the backlog. */
     private static final int CATCH_UP_FACTOR = 4;
 
+    /** A saturated gateway cannot see that the load has risen during a catch-up, so a user's wait ends after this time. */
+    private static final long MAX_CATCH_UP_DURATION_NS = SECONDS.toNanos(3);
+
     /** A rejection costs at least this part of an order. */
     private static final int EXCESS_COST_DIVISOR = 6;
 
@@ -79,6 +82,7 @@ public final class AdmissionControl {
     private final int minLimit;
     private final int maxBurstCount;
     private final DrainRate drainRate = new DrainRate();
+    private final LoadBaseline baseline = new LoadBaseline();
 
     // Both have at most one entry for each user of the cluster.
     private final Map<Principal, User> usersByPrincipal = new HashMap<>();
@@ -153,7 +157,9 @@ public final class AdmissionControl {
 
     private void chargePacing(int requestCount, long nowNs) {
         if (nowNs < pacedUntilNs) {
-            long countPerSecond = PACING_FACTOR * drainRate.computeQueueLength(SECONDS.toNanos(1));
+            // The drain rate is low after a wait, and 0 at a new leader. Twice that would be less than the users send.
+            long minRate = nowNs < catchUpEndNs ? maxBurstCount : baseline.getCatchUpRate();
+            long countPerSecond = PACING_FACTOR * Math.max(minRate, drainRate.computeQueueLength(SECONDS.toNanos(1)));
             long intervalNs = SECONDS.toNanos(requestCount) / Math.max(1, countPerSecond);
             nextPacedNs = Math.min(Math.max(nextPacedNs, nowNs - PACING_SLACK_NS) + intervalNs, nowNs + MAX_DELAY_NS);
         }
@@ -168,6 +174,7 @@ public final class AdmissionControl {
             startTerm(user, nowNs);
         }
         decayUsage(nowNs);
+        baseline.recordTotal(admittedCount, nowNs);
     }
 
     private void startTerm(User user, long nowNs) {
@@ -256,7 +263,9 @@ public final class AdmissionControl {
             }
             findCongestedGroups(user, congestedGroups, nowNs);
             if (!congestedGroups.isEmpty() || (nowNs < nextPacedNs && isHeavy(user))) {
-                boolean canStart = !congestedGroups.isEmpty() && nowNs >= catchUpEndNs;
+                boolean isCatchUp = baseline.recordBackPressure(admittedCount, nowNs)
+                        && user.timer.getDurationNs(nowNs) < MAX_CATCH_UP_DURATION_NS;
+                boolean canStart = !congestedGroups.isEmpty() && !isCatchUp && nowNs >= catchUpEndNs;
                 user.timer.recordCongestion(admittedCount, recentAdmittedCount, canStart, nowNs);
                 if (!user.timer.isOverloaded(nowNs)) {
                     return false;

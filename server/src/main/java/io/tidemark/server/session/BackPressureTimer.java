@@ -40,6 +40,11 @@ final class BackPressureTimer {
                 canStart && nowNs - startNs >= MAX_DURATION_NS && admittedCount - startAdmittedCount >= maxBurstCount;
     }
 
+    /** Returns for how long the user has been held back without catching up. */
+    long getDurationNs(long nowNs) {
+        return startNs == NONE || hasCaughtUp(nowNs) ? 0 : nowNs - startNs;
+    }
+
     /** Becomes false a second after the last congestion. For another second, any congestion makes it true again. */
     boolean isOverloaded(long nowNs) {
         return isOverloaded && (releaseNs == NONE || nowNs - releaseNs < OVERLOAD_TIMEOUT_NS / 2);

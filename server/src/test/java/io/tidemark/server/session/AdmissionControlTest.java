@@ -11,6 +11,7 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
+import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AdmissionControlTest {
     private static final int STEP_MS = 10;
     private static final int FLOOD_ORDERS_PER_STEP = 150;
+    private static final int PEAK_ORDERS_PER_STEP = 22;
 
     private SimulatedServers servers;
     private TestClient alpha;
@@ -37,8 +39,12 @@ class AdmissionControlTest {
 
     @BeforeEach
     void startServers(@TempDir Path directory) throws IOException {
+        startServersWithBurst(directory, "6000");
+    }
+
+    private void startServersWithBurst(Path directory, String maxBurstCount) throws IOException {
         servers = new SimulatedServers(
-                directory, Map.of("max_shared_requests_in_flight", "100", "max_requests_in_flight", "6000"));
+                directory, Map.of("max_shared_requests_in_flight", "100", "max_requests_in_flight", maxBurstCount));
         alpha = servers.openSession(GATEWAY, "ALPHA");
         beta = servers.openSession(GATEWAY, "BETA");
         alpha.sendOrders(ALPHA_ACCOUNT, 1);
@@ -63,6 +69,32 @@ class AdmissionControlTest {
         sendTraffic(/* alphaOrdersPerStep= */ 18, 3_000);
 
         assertThat(alpha.events).hasSizeGreaterThan(5_200).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void catchUpAfterTwoStallsIsNoOverload(@TempDir Path directory) throws IOException {
+        startPeakLoad(directory);
+
+        for (int stall = 0; stall < 2; stall++) {
+            servers.getCluster().getGroupNodes(GATEWAY).forEach(SimulatedNode::pauseProcess);
+            sendTraffic(PEAK_ORDERS_PER_STEP, 250);
+            servers.getCluster().getGroupNodes(GATEWAY).forEach(SimulatedNode::resumeProcess);
+            sendTraffic(PEAK_ORDERS_PER_STEP, 300);
+        }
+        sendTraffic(PEAK_ORDERS_PER_STEP, 3_000);
+
+        assertThat(countExcess(alpha)).isZero();
+        assertThat(alpha.events).hasSizeGreaterThan(700 * PEAK_ORDERS_PER_STEP);
+    }
+
+    @Test
+    void usualLoadIsRejectedOnceTheCapacityHasFallenBelowIt(@TempDir Path directory) throws IOException {
+        startPeakLoad(directory);
+        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
+
+        sendTraffic(PEAK_ORDERS_PER_STEP, 2_000);
+
+        assertThat(countExcess(alpha)).isPositive();
     }
 
     @Test
@@ -165,6 +197,16 @@ class AdmissionControlTest {
         alpha.sendOrders(ALPHA_ACCOUNT, 999);
 
         assertThat(alpha.awaitEvents(2)).hasSize(1_000);
+    }
+
+    /** Raises the load gradually, because the window grows only with the rate. */
+    private void startPeakLoad(Path directory) throws IOException {
+        startServersWithBurst(directory, "500");
+        for (int ordersPerStep = 1; ordersPerStep < PEAK_ORDERS_PER_STEP; ordersPerStep++) {
+            sendTraffic(ordersPerStep, 100);
+        }
+        sendTraffic(PEAK_ORDERS_PER_STEP, 2_000);
+        assertThat(countExcess(alpha)).isZero();
     }
 
     private void sendTraffic(int alphaOrdersPerStep, int durationMs) {
