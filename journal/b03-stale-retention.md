@@ -10,6 +10,12 @@
   `daysExpireWhileOneReplicaStaysDown` guards the other direction.
 - **Cost.** A lower retention applies only when every host has it. With one replica down, days expire 10 minutes after an election at the earliest.
 
+## A second case
+
+A tester, a model, read that `Archiver.poll` restarted the 10 minutes only once the archive had started. A node that waited that long for its first entry, as in an upgrade,
+and then led, decided on two values at once. The time now restarts in every poll of a replica that does not lead.
+`ArchiveTest.leaderThatHasWaitedForItsFirstEntryStillWaitsForTheThirdRetention` failed before (first day 3 instead of 1).
+
 ## Rejected
 
 - Requiring all three values at all times: a replica that stays down would let the other two fill their disks.

@@ -20,5 +20,9 @@ We rejected slowing the leader to its followers' applies: one stuck follower bes
 
 **Script.** The tester's script `replication/slow_follower_fills_disks` passes: healthy replicas peaked at 18 MiB.
 
-**Cost.** While both followers lag, the group has one failover for each 1.5 budgets of log, which lasts as long as a snapshot. So does a leader whose copy of a snapshot takes longer than 1.5 budgets of log and 2 s. A follower that can neither apply nor copy a
+**Cost.** While both followers lag, the group has one failover for each 1.5 budgets of log, which lasts as long as a snapshot. A follower that can neither apply nor copy a
 snapshot can still fill its own disk, and then stops.
+
+**A slow copy.** A tester, a model, suspected that a leader also ends its term when its followers are healthy, but its copy of a snapshot takes longer than 1.5 budgets of log and 2 s.
+It does, because its log would otherwise outgrow the budget. The group does not wait for that snapshot: the leader hands over to a healthy follower.
+In `DiskBudgetTest.slowSnapshotCopyCostsOnlyAHandover`, the longest commit takes 66 ms on disks that sync in 15 ms. Nothing was changed.

@@ -150,6 +150,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 return deadlineNs;
             }
             long nowNs = environment.clock().nanoTime();
+            appender.getRecords().setAcceptsMessages(extension == null || !isLeader() || !extension.isSaturated());
             deadlineNs = Math.min(deadlineNs, channels.poll(nowNs));
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());

@@ -16,4 +16,9 @@ public interface ReplicaExtension {
 
     /** Returns whether the disk may lack data that the replica's state requires it to hold. */
     boolean isIncomplete();
+
+    /** Returns whether a leader must take no messages of other groups, which then wait at their senders. */
+    default boolean isSaturated() {
+        return false;
+    }
 }

@@ -8,6 +8,7 @@ import io.tidemark.audit.ClusterAudit;
 import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.ledger.archive.RecordType;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -135,6 +136,39 @@ class ArchiveTest {
 
         assertThat(listShardNodes())
                 .anySatisfy(node -> assertThat(node.getStorageFailure()).hasMessageContaining("No space left"));
+    }
+
+    @Test
+    void recordsInTheStateAreBoundedWhileNoFollowerApplies() {
+        createExchange(
+                LogConfig.builder().setBatchesFollowerApplies(true),
+                new ArchiveConfig(30, 1 << 10, 0, /* maxPendingBytes= */ 8 << 10));
+        exchange.start();
+        tradeLots(1);
+        List<SimulatedNode<StateMachine>> followers = listShardNodes().stream()
+                .filter(node -> !node.getReplica().isLeader())
+                .toList();
+        followers.forEach(node -> node.getDisk().setApplyLatency(TimeUnit.SECONDS.toNanos(6)));
+
+        for (int count = 1; count < 400; count++) {
+            exchange.sendRequest(createOrder(COUNTERPARTY, Side.SELL, Effect.OPEN, 1, "100"));
+            exchange.sendRequest(createOrder(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 1, "100"));
+            exchange.runFor(Duration.ofMillis(2));
+        }
+        exchange.runFor(Duration.ofSeconds(2));
+
+        ArchiveState archive = exchange.getLedger(0).getArchive();
+        assertThat(archive.getSealedSegmentEnd() - archive.getStoredSegmentEnd())
+                .isBetween(8, 12);
+        followers.forEach(node -> node.getDisk().resetApplyLatency());
+        exchange.waitUntilQuiescent();
+        for (SimulatedNode<StateMachine> node : listShardNodes()) {
+            waitUntilRebuilt(node);
+            assertThat(listRows(node, ArchiveQuery.ListFills::new, "FUND", 1, null))
+                    .extracting(Fill::tradeId)
+                    .hasSize(400)
+                    .isEqualTo(listReceivedTradeIds(FIRST_ACCOUNT));
+        }
     }
 
     @Test
@@ -333,6 +367,33 @@ class ArchiveTest {
                 .isEqualTo(3);
     }
 
+    /** The archive of a release that is being upgraded also starts with the first entry of a leader. */
+    @Test
+    void leaderThatHasWaitedForItsFirstEntryStillWaitsForTheThirdRetention() {
+        createExchange(LogConfig.builder(), new ArchiveConfig(1, 8 << 10, TimeUnit.SECONDS.toNanos(10)));
+        listShardNodes().forEach(node -> exchange.getCluster().getNetwork().isolateNode(node.getId()));
+        exchange.getCluster().startStoppedNodes();
+        exchange.runFor(Duration.ofSeconds(11));
+        exchange.getCluster().getNetwork().healPartitions();
+        exchange.waitUntil(
+                "the shard has a leader",
+                () -> listShardNodes().stream()
+                        .anyMatch(node -> node.getReplica().isLeader()));
+        listShardNodes().stream()
+                .filter(node -> !node.getReplica().isLeader())
+                .findFirst()
+                .orElseThrow()
+                .crashProcess();
+        exchange.waitUntil("the gateway is ready", () -> exchange.getGateway(0).isReady());
+
+        for (int day = 1; day <= 3; day++) {
+            settleDay("100");
+        }
+
+        assertThat(exchange.getLedger(0).getArchive().getFirstDay().tradingDay())
+                .isOne();
+    }
+
     @Test
     void damagedBlockAffectsOnlyItsMemberAndIsRepairedFromAPeer() throws IOException {
         startExchange(8 << 10);
@@ -430,15 +491,19 @@ class ArchiveTest {
     }
 
     private void startExchange(int segmentBytes) {
-        LogConfig smallLog = LogConfig.builder()
+        createExchange(LogConfig.builder(), new ArchiveConfig(ArchiveConfig.DEFAULT.retentionDays(), segmentBytes, 0));
+        exchange.start();
+    }
+
+    private void createExchange(LogConfig.Builder logConfig, ArchiveConfig archiveConfig) {
+        LogConfig smallLog = logConfig
                 .setRetentionBytes(32 << 10)
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
                 .build();
         exchange = new SimulatedExchange(
                 opening,
                 SimulationConfig.withSeed(5).withShardCount(1).withLogFactory(LogFactory.fromConfig(smallLog)));
-        exchange.setArchiveConfig(new ArchiveConfig(ArchiveConfig.DEFAULT.retentionDays(), segmentBytes, 0));
-        exchange.start();
+        exchange.setArchiveConfig(archiveConfig);
     }
 
     private SimulatedRequest createOrder(int account, Side side, Effect effect, long quantity, String price) {

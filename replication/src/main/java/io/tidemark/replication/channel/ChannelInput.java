@@ -7,6 +7,9 @@ public interface ChannelInput {
     /** Returns the length of the input that waits for an entry. */
     int getByteCount();
 
+    /** Returns false while messages must stay at their senders, which repeat them after their next probe. */
+    boolean acceptsMessages();
+
     /** Adds a command that did not come from a client of this group. */
     void addCommand(DirectBuffer buffer, int offset, int length);
 

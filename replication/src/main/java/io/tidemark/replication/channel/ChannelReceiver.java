@@ -45,7 +45,7 @@ final class ChannelReceiver {
             // The sender has lost entries, so its messages differ from those received. The acknowledgement tells it.
             return true;
         }
-        if (length > 0) {
+        if (length > 0 && context.input().acceptsMessages()) {
             int offset = ChannelPacket.HEADER_LENGTH + duplicateLength;
             context.input().addMessages(sourceGroup, acceptedPosition, packet.getBuffer(), offset, length);
             acceptedPosition += length;

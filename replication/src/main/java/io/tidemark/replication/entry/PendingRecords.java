@@ -15,6 +15,7 @@ public final class PendingRecords implements ChannelInput {
     private final ChannelBuffer records = new ChannelBuffer();
     private final int maxEntryInputBytes;
     private int commandByteCount;
+    private boolean acceptsMessages = true;
 
     public PendingRecords() {
         this(Integer.MAX_VALUE);
@@ -32,6 +33,15 @@ public final class PendingRecords implements ChannelInput {
     @Override
     public int getByteCount() {
         return records.getLength();
+    }
+
+    @Override
+    public boolean acceptsMessages() {
+        return acceptsMessages;
+    }
+
+    public void setAcceptsMessages(boolean acceptsMessages) {
+        this.acceptsMessages = acceptsMessages;
     }
 
     /** Returns the number of bytes that have moved into entries. */

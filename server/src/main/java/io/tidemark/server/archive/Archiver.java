@@ -85,17 +85,17 @@ public final class Archiver implements ReplicaExtension {
     @Override
     public long poll() {
         disk.pollCompletions();
+        long nowNs = environment.clock().nanoTime();
+        if (!replica.isLeader()) {
+            retention.clearPeerSettings(nowNs);
+        }
         ArchiveState archive = state.get();
         if (!directory.isListed() || !archive.isStarted()) {
             return Long.MAX_VALUE;
         }
-        long nowNs = environment.clock().nanoTime();
         int firstSegment = archive.getFirstDay().firstSegment();
         directory.requireSegments(firstSegment, archive.getStoredSegmentEnd());
         writeNextSegment(archive);
-        if (!replica.isLeader()) {
-            retention.clearPeerSettings(nowNs);
-        }
         long reportDeadlineNs = replica.isLeader() ? submitCheckpoint(archive, nowNs) : sendProgress(archive, nowNs);
         return Math.min(
                 Math.min(reportDeadlineNs, deleteExpiredFiles(firstSegment, nowNs)),
@@ -132,12 +132,17 @@ public final class Archiver implements ReplicaExtension {
                 || getNextSegmentToWrite(archive) < archive.getSealedSegmentEnd();
     }
 
+    /** The records wait in the heap until a second replica has written them, which a follower that does not apply never does. */
+    @Override
+    public boolean isSaturated() {
+        return (long) getPendingSegmentCount() * state.get().getSegmentBytes() > config.maxPendingBytes();
+    }
+
     public Status getStatus() {
-        ArchiveState archive = state.get();
         return new Status(
                 directory.getByteCount(),
                 directory.getMissingSegments().size(),
-                archive.getSealedSegmentEnd() - archive.getStoredSegmentEnd(),
+                getPendingSegmentCount(),
                 !isIncomplete());
     }
 
@@ -178,8 +183,7 @@ public final class Archiver implements ReplicaExtension {
 
     /** The archive disks of a shard fill up together, so the records wait in the state for as long as the heap allows. */
     private void onWriteFailed(IOException error) {
-        int pendingSegmentCount =
-                state.get().getSealedSegmentEnd() - state.get().getStoredSegmentEnd();
+        int pendingSegmentCount = getPendingSegmentCount();
         if (pendingSegmentCount > MAX_PENDING_SEGMENT_COUNT) {
             throw new StorageException(disk, error);
         }
@@ -192,6 +196,10 @@ public final class Archiver implements ReplicaExtension {
                         MAX_PENDING_SEGMENT_COUNT);
         isWriting = false;
         writeRetryNs = environment.clock().nanoTime() + WRITE_RETRY_INTERVAL_NS;
+    }
+
+    private int getPendingSegmentCount() {
+        return state.get().getSealedSegmentEnd() - state.get().getStoredSegmentEnd();
     }
 
     private int getNextSegmentToWrite(ArchiveState archive) {

@@ -36,4 +36,14 @@ final class ReplicaExtensions implements ReplicaExtension {
     public boolean isIncomplete() {
         return extensions.stream().anyMatch(ReplicaExtension::isIncomplete);
     }
+
+    @Override
+    public boolean isSaturated() {
+        for (int i = 0; i < extensions.size(); i++) {
+            if (extensions.get(i).isSaturated()) {
+                return true;
+            }
+        }
+        return false;
+    }
 }

@@ -69,6 +69,29 @@ class DiskBudgetTest {
         assertThat(group.commitCommand()).isLessThan(100);
     }
 
+    /** Each copy of 8 MB takes seconds, in which the log exceeds a budget of 256 KiB. */
+    @Test
+    void slowSnapshotCopyCostsOnlyAHandover() {
+        var slowGroup = new RaftGroup(
+                1, LogConfig.builder().setRetentionBytes(256 << 10).setBatchesFollowerApplies(true), 8_000_000);
+        slowGroup.cluster.startStoppedNodes();
+        slowGroup.waitForConvergence();
+        long term = slowGroup.getTerm();
+        slowGroup
+                .cluster
+                .getNodes()
+                .forEach(node -> node.getDisk().setLatency(MILLISECONDS.toNanos(15), MILLISECONDS.toNanos(15)));
+
+        int maxOutageMs = 0;
+        for (int count = 0; count < 400; count++) {
+            slowGroup.submitCommand(10_000);
+            maxOutageMs = Math.max(maxOutageMs, slowGroup.commitCommand());
+        }
+
+        assertThat(slowGroup.getTerm()).isGreaterThan(term);
+        assertThat(maxOutageMs).isLessThan(200);
+    }
+
     private static void makeStandby(SimulatedNode<HashChainMachine> node) {
         node.getDisk().setLatency(MILLISECONDS.toNanos(2), MILLISECONDS.toNanos(2));
     }
