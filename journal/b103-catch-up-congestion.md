@@ -38,6 +38,6 @@ A flood that starts while a catch-up saturates the cluster can delay cancels for
 
 **Failed attempts.**
 
-- The mean rate of the preceding seconds as the baseline: earlier stalls and catch-ups skewed it, and 20 of 120 runs failed.
+- The mean rate of the preceding seconds as the baseline, with the old pacing: earlier stalls and catch-ups skewed it, and 20 of 120 runs failed.
 - No pacing at a new leader passed, but would let the backlog of a flood reach a shard at once. In that version, one run of 120 had `credit_unavailable` after a shard's failover of 0.85 s and two handovers.
 - Not built: announcing each stall to all gateways. In a large cluster some group has always stalled recently, so no overload would start.
