@@ -73,6 +73,7 @@
     <field name="frozenAmount" id="4" type="int64" description="Collected from the freeze of the order"/>
     <field name="topUpAmount" id="5" type="int64" description="Collected from the slice of the engine"/>
     <field name="quantity" id="6" type="int32"/>
+    <field name="securedLoss" id="7" type="int64" sinceVersion="4" description="The rest of the freeze of these lots, if it exceeds a tenth of their margin"/>
   </sbe:message>
 
   <!-- Engine to gateway: the order's open lots are cancelled. -->
@@ -110,11 +111,12 @@
     <field name="effect" id="10" type="Effect"/>
     <field name="wallTimeUs" id="11" type="int64" sinceVersion="2" description="The engine's time of the match"/>
     <field name="engineQuantity" id="12" type="int32" sinceVersion="2" description="The lots that the engine's limit slices covered. Null means none"/>
+    <field name="securedLoss" id="13" type="int64" sinceVersion="4" description="As in OrderFilled"/>
   </sbe:message>
 
   <!-- Gateway to the shard of the account's member: lots of the OrderFilled messages of version 4 or later that it has
        applied. It precedes the return of what they have freed. While an account holds only one side, its fills add up
-       and wait. -->
+       and wait, unless one has a securedLoss. -->
   <sbe:message name="FillAck" id="260" sinceVersion="4">
     <field name="lots" id="1" type="int64" description="Negative for closed lots"/>
     <field name="frozenAmount" id="2" type="int64" description="The sum over the fills"/>
@@ -124,6 +126,19 @@
     <field name="epoch" id="6" type="int32" description="The gateway epoch of the last fill's order"/>
     <field name="longSide" id="7" type="Flag"/>
     <field name="complete" id="8" type="Flag" description="FALSE if a further FillAck of the account follows at once"/>
+    <field name="securedLoss" id="9" type="int64" description="Of the last fill"/>
+  </sbe:message>
+
+  <!-- Gateway to every shard: an engine has become unresponsive, or the gateway has all of its reports again. -->
+  <sbe:message name="EngineStatus" id="320" sinceVersion="4">
+    <field name="engine" id="1" type="int32"/>
+    <field name="reachable" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- Shard to gateway: while suspended, the account takes no close, and its live ones are cancelled. -->
+  <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
+    <field name="account" id="1" type="int32"/>
+    <field name="suspended" id="2" type="Flag"/>
   </sbe:message>
 
   <!-- Gateway to shard, ahead of the CreditReturn: the secured loss of one side of a trade. -->

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 
 /**
@@ -46,6 +47,7 @@ public final class Holder {
     private final ParkedClaims parkedClaims = new ParkedClaims();
     private final RefillTime refillTime = new RefillTime();
     private final Consumer<Slice> dirtyMarker = this::markDirty;
+    private LongUnaryOperator deadlineExtender = claimId -> 0;
     private int epoch;
     private long requestCount;
 
@@ -68,6 +70,11 @@ public final class Holder {
     /** Allocates {@code count} slices in advance, so that the first use of that many resources allocates nothing. */
     public void reserveSlices(int count) {
         slices.reserveSlices(count);
+    }
+
+    /** Sets the function that gets the id of a claim that is about to time out. If it returns a later time, the claim waits until then. */
+    public void setDeadlineExtender(LongUnaryOperator extender) {
+        deadlineExtender = extender;
     }
 
     public void beginEntry(long nowNs) {
@@ -425,7 +432,12 @@ public final class Holder {
                 claim != null;
                 claim = parkedClaims.findExpiredClaim(timeNs)) {
             boolean isDenied = isBeyondShortageBudget(claim.slice, claim.amount, claim.arrivalNs);
-            parkedClaims.resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
+            long deadlineNs = isDenied || timeNs > nowNs ? 0 : deadlineExtender.applyAsLong(claim.id);
+            if (deadlineNs > timeNs) {
+                parkedClaims.postponeClaim(claim, deadlineNs);
+            } else {
+                parkedClaims.resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
+            }
         }
     }
 

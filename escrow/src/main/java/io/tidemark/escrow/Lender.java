@@ -250,6 +250,14 @@ public final class Lender {
         }
     }
 
+    /** Changes the part of the withheld amount that counts as frozen by {@code amount}. Claims that need it are denied. */
+    public void addBlocked(Pool pool, long amount) {
+        if (amount != 0) {
+            pool.blocked = Math.addExact(pool.blocked, amount);
+            markDirty(pool);
+        }
+    }
+
     /**
      * Lends up to {@code amount} of funds that the holder freezes at once, ahead of all requests and holds, and returns how much.
      * The caller tells the holder. What the pool lacks becomes pending margin.

@@ -28,7 +28,7 @@ final class ParkedClaims {
         final Slice slice;
         final long amount;
         final long arrivalNs;
-        final long deadlineNs;
+        long deadlineNs;
         ClaimResult result = ClaimResult.PENDING;
 
         Claim(long id, Slice slice, long amount, long arrivalNs, long deadlineNs) {
@@ -98,6 +98,12 @@ final class ParkedClaims {
         unparkClaim(claim);
         claim.result = result;
         resolvedClaims.add(claim);
+    }
+
+    void postponeClaim(Claim claim, long deadlineNs) {
+        claimsByDeadline.remove(claim);
+        claim.deadlineNs = deadlineNs;
+        claimsByDeadline.add(claim);
     }
 
     @Nullable

@@ -35,6 +35,9 @@ public final class Pool {
     /** What is neither granted nor withdrawn until the shard and a gateway have the same fills. It causes no sweep. */
     long withheld;
 
+    /** The part of {@link #withheld} for fills that a gateway cannot get. It counts as frozen, as their orders do at that gateway. */
+    long blocked;
+
     /** The largest recent claim of all holders. It decays with each request. */
     long claimSize;
 
@@ -154,9 +157,18 @@ public final class Pool {
         return hold > getAvailableBound() ? HoldStatus.UNCOVERED : HoldStatus.WAITING;
     }
 
+    /** Returns whether the pool lacks some of {@link #blocked}, and no reachable holder can return that. */
+    public boolean lacksBlockedAmount(long nowNs) {
+        long coveredAmount = free - getDeficit();
+        for (Loan loan : loans) {
+            coveredAmount += loan.isUnreachable(nowNs) ? 0 : loan.getRecoverable();
+        }
+        return coveredAmount < blocked;
+    }
+
     /** Returns an upper bound on the credit that is neither frozen nor owed, apart from returns in transit. */
     long getAvailableBound() {
-        long bound = free - getDeficit();
+        long bound = free - getDeficit() - blocked;
         for (Loan loan : loans) {
             bound += loan.getRecoverable();
         }
@@ -321,6 +333,7 @@ public final class Pool {
         output.writeLong(settledTarget);
         output.writeLong(hold);
         output.writeLong(withheld);
+        output.writeLong(blocked);
         output.writeLong(claimSize);
         output.writeLong(lastReleaseTimeNs);
         output.writeLong(exhaustedUntilNs);
@@ -347,6 +360,7 @@ public final class Pool {
         pool.settledTarget = input.readLong();
         pool.hold = input.readLong();
         pool.withheld = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        pool.blocked = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         pool.claimSize = input.readLong();
         pool.lastReleaseTimeNs = input.readLong();
         pool.exhaustedUntilNs = input.readLong();

@@ -42,7 +42,7 @@ final class Rebalancer {
     /** Reacts to any change of the pool. Returns when it must be called again without one, or {@code Long.MAX_VALUE}. */
     long rebalancePool(Pool pool) {
         long freeBefore = pool.getFree();
-        boolean isSweepDue = pool.getDeficit() > 0 || pool.getFree() < pool.hold;
+        boolean isSweepDue = pool.getDeficit() > 0 || pool.getFree() < pool.hold + pool.blocked;
         long denialTimeNs = Long.MAX_VALUE;
         if (!pool.requests.isEmpty()) {
             long bound = pool.getAvailableBound();

@@ -249,7 +249,7 @@ final class Admission {
         request.isReserveEstimated = false;
         long increase = 0;
         if (extraLots > 0 && !reserves.getExits().isExempt(account.member)) {
-            if (reserves.hasFencedHedge(account)) {
+            if (reserves.hasFencedHedge(account) || credit.areClosesSuspended(account.index)) {
                 return Reason.CREDIT_UNAVAILABLE;
             }
             increase = computeAddedReserve(request, account, contract, isLong, extraLots, lossCents, denial);

@@ -29,6 +29,9 @@ final class CreditCheck {
     private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
+    /** The accounts whose shards lack the margin on which their closes rely. */
+    private final BitSet suspendedAccounts = new BitSet();
+
     CreditCheck(
             Holder holder, LimitSlices limits, HeldLeases leases, CloseReserves reserves, GatewayCounters counters) {
         this.reserves = reserves;
@@ -46,12 +49,25 @@ final class CreditCheck {
         return holder.getParkTimeoutNs();
     }
 
+    /** Returns until when the claim of {@code account} that has timed out waits on. Its timeout ran from {@code startNs}. */
+    long extendDeadline(AccountState account, long startNs) {
+        return leases.extendDeadline(account.member.shard, startNs, getParkTimeoutNs());
+    }
+
     boolean isInMarginCall(int member) {
         return membersInMarginCall.get(member);
     }
 
     void setMarginCall(int member, boolean isInMarginCall) {
         membersInMarginCall.set(member, isInMarginCall);
+    }
+
+    boolean areClosesSuspended(int account) {
+        return suspendedAccounts.get(account);
+    }
+
+    void setClosesSuspended(int account, boolean isSuspended) {
+        suspendedAccounts.set(account, isSuspended);
     }
 
     /**
@@ -155,10 +171,14 @@ final class CreditCheck {
         for (int member : membersInMarginCall.stream().toArray()) {
             output.writeInt(member);
         }
+        Snapshots.writeBits(output, suspendedAccounts);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> membersInMarginCall.set(input.readInt()));
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readBits(input, suspendedAccounts);
+        }
     }
 
     private Reason waitForLeases(Request request, AccountState account) {

@@ -31,6 +31,7 @@ import io.tidemark.protocol.wire.ClientConnectedDecoder;
 import io.tidemark.protocol.wire.ClientDisconnectedDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
+import io.tidemark.protocol.wire.CloseSuspensionDecoder;
 import io.tidemark.protocol.wire.CorrectionNoticeDecoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.DenialDecoder;
@@ -189,6 +190,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         var admission = new Admission(
                 contracts, positions, orders, pendingRequests, credit, reserves, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit, orders);
+        // The closes of an unfunded reserve can trade, so its claim gets no more time.
+        holder.setDeadlineExtender(claimId -> claimId < CloseReserves.FIRST_CLAIM_ID
+                ? parkedRequests.extendDeadline(accounts.getAccount(Math.toIntExact(claimId)))
+                : 0);
         shortfalls = new Shortfalls(accounts, orders, lifecycle, reserves, pacer);
         massCancelConfirmations = new MassCancelConfirmations(layout, writer, (clientId, requestId) -> {
             if (clientId < 0) {
@@ -208,6 +213,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 shortfalls,
                 closeCancels,
                 exemptCloses,
+                credit,
                 pacer);
         cancellations = new Cancellations(cancelScan, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(
@@ -578,6 +584,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case MarginCallStatusDecoder.TEMPLATE_ID -> {
                 MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
                 credit.setMarginCall(status.member(), status.inMarginCall() == Flag.TRUE);
+            }
+            case CloseSuspensionDecoder.TEMPLATE_ID -> {
+                CloseSuspensionDecoder suspension = wrapDecoder(new CloseSuspensionDecoder(), buffer, offset);
+                credit.setClosesSuspended(suspension.account(), suspension.suspended() == Flag.TRUE);
+                if (suspension.suspended() == Flag.TRUE) {
+                    cancelScan.addPass();
+                }
             }
             case ReduceFrozenDecoder.TEMPLATE_ID -> {
                 ReduceFrozenDecoder target = wrapDecoder(new ReduceFrozenDecoder(), buffer, offset);

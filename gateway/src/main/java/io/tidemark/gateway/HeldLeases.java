@@ -5,6 +5,7 @@ import io.tidemark.escrow.Uptime;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LeaseRequestEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -25,6 +26,12 @@ import org.agrona.DirectBuffer;
 final class HeldLeases {
     private static final long RENEWAL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
+    /** How often a claim that has timed out looks for the response of its shard. */
+    private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** A request, a trim and a sweep take one round trip each. The fourth allows for the slowest holder. */
+    private static final int ROUND_TRIPS_PER_DECISION = 4;
+
     private final GroupLayout layout;
     private final Outbox outbox;
     private final MessageWriter writer;
@@ -34,6 +41,10 @@ final class HeldLeases {
     // Log times, by shard.
     private final long[] expiryNs;
     private final long[] renewalNs;
+
+    // Of the latest grant: when it was requested, and when it arrived.
+    private final long[] grantRequestNs;
+    private final long[] grantArrivalNs;
 
     /** Answers to requests up to this log time are ignored. */
     private long dropTimeNs = -1;
@@ -50,6 +61,8 @@ final class HeldLeases {
         this.writer = writer;
         expiryNs = new long[layout.shardCount()];
         renewalNs = new long[layout.shardCount()];
+        grantRequestNs = new long[layout.shardCount()];
+        grantArrivalNs = new long[layout.shardCount()];
     }
 
     void beginEntry(long nowNs, long wallTimeUs) {
@@ -126,10 +139,30 @@ final class HeldLeases {
 
     /** The lease counts from the request, so a delayed grant never extends it. */
     void onGrant(int shard, long requestTimeNs) {
+        grantRequestNs[shard] = requestTimeNs;
+        grantArrivalNs[shard] = nowNs;
         if (requestTimeNs > dropTimeNs) {
             expiryNs[shard] = requestTimeNs + LeaseTerms.DURATION_NS;
             isEpochConfirmed |= shard == LedgerRequest.AUTHORITY_SHARD;
         }
+    }
+
+    /**
+     * Returns until when a claim on {@code shard} that has waited for {@code timeoutNs} since {@code startNs} waits on. The shard may have
+     * stalled, so a renewal follows the claim's request. Its grant shows that the shard has the request, and how slow it is.
+     */
+    long extendDeadline(int shard, long startNs, long timeoutNs) {
+        if (!isResponsive(shard)) {
+            return 0;
+        }
+        if (grantRequestNs[shard] > startNs) {
+            long roundTripNs = grantArrivalNs[shard] - grantRequestNs[shard];
+            return grantArrivalNs[shard] + Math.min(timeoutNs, ROUND_TRIPS_PER_DECISION * roundTripNs);
+        }
+        if (renewalNs[shard] - RENEWAL_INTERVAL_NS <= startNs) {
+            renewalNs[shard] = Math.min(renewalNs[shard], nowNs + 1);
+        }
+        return nowNs + POLL_INTERVAL_NS;
     }
 
     /** Sends the renewals that are due. An unresponsive shard gets none, which bounds the backlog of its channel. */
@@ -162,6 +195,8 @@ final class HeldLeases {
         }
         output.writeBoolean(isEpochConfirmed);
         uptime.writeSnapshot(output);
+        Snapshots.writeLongs(output, grantRequestNs);
+        Snapshots.writeLongs(output, grantArrivalNs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -173,6 +208,10 @@ final class HeldLeases {
         }
         isEpochConfirmed = input.readBoolean();
         uptime.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readLongs(input, grantRequestNs);
+            Snapshots.readLongs(input, grantArrivalNs);
+        }
     }
 
     private void dropAll() {

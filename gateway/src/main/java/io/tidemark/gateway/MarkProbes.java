@@ -4,6 +4,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.EngineStatusEncoder;
 import io.tidemark.protocol.wire.MarkProbeEncoder;
 import io.tidemark.replication.Outbox;
 import java.io.DataInput;
@@ -42,6 +43,7 @@ final class MarkProbes {
 
     void onResponse(int engineGroup) {
         awaitedGroups.clear(engineGroup);
+        sendStatus(engineGroup, /* isReachable= */ true);
     }
 
     /** An engine with an outstanding request gets no probe, which bounds the backlog of its channel. */
@@ -53,6 +55,9 @@ final class MarkProbes {
             if ((isDue || isUnresponsive) && !awaitedGroups.get(group)) {
                 awaitedGroups.set(group, isUnresponsive);
                 writer.send(group, writer.begin(encoder).needsResponse(Messages.toFlag(isUnresponsive)));
+                if (isUnresponsive) {
+                    sendStatus(group, /* isReachable= */ false);
+                }
             }
         }
         if (isDue) {
@@ -73,6 +78,16 @@ final class MarkProbes {
         if (Snapshots.getVersion(input) >= 4) {
             nextProbeNs = input.readLong();
             Snapshots.readBits(input, awaitedGroups);
+        }
+    }
+
+    /** Tells the shards whether acknowledgements of the engine's fills can be expected. */
+    private void sendStatus(int engineGroup, boolean isReachable) {
+        EngineStatusEncoder status = writer.begin(new EngineStatusEncoder())
+                .engine(layout.getIndexInRole(engineGroup))
+                .reachable(Messages.toFlag(isReachable));
+        for (int shard = 0; shard < layout.shardCount(); shard++) {
+            writer.send(layout.getShardGroup(shard), status);
         }
     }
 }

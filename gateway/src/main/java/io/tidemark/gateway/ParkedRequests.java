@@ -101,6 +101,15 @@ final class ParkedRequests {
         resumeQueue(account);
     }
 
+    /** Returns until when the account's claim waits on after its timeout. */
+    long extendDeadline(AccountState account) {
+        ParkedQueue queue = getQueue(account);
+        long arrivalNs = queue.getFirst().arrivalNs;
+        return Math.min(
+                credit.extendDeadline(account, Math.max(arrivalNs, queue.progressTimeNs)),
+                arrivalNs + MAX_WAIT_FACTOR * parkTimeoutNs);
+    }
+
     /** Evaluates the requests that wait for a lease, a step's permit or a conversion again. */
     void retryLeaseWaits() {
         if (leaseDeadlineNs == StateMachine.NO_DEADLINE) {

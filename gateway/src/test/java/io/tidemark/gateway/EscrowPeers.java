@@ -12,6 +12,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
@@ -162,6 +163,7 @@ final class EscrowPeers {
             grantReserve(envelope, Messages.wrapDecoder(new FillAckDecoder(), envelope.message(), 0), nowNs);
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
                 && templateId != LossReturnDecoder.TEMPLATE_ID
+                && templateId != EngineStatusDecoder.TEMPLATE_ID
                 && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {
             Lender lender = lenders.get(envelope.destination());
             lender.beginEntry(nowNs);

@@ -143,6 +143,9 @@ abstract class GatewayFixture {
     void verifyNothingIsLeft() {
         runLedger();
         advanceTime(Duration.ofSeconds(1));
+        // A request waits beyond its timeout until the shard has responded.
+        runLedger();
+        advanceTime(Duration.ofSeconds(1));
         runEngine();
         engine.listOrders().forEach(order -> engine.remove(order, Reason.EXPIRED));
         runEngine();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Turns members' figures into pool targets and holds, margin calls and shortfall cancels. */
 final class FundsMonitor {
@@ -36,8 +37,8 @@ final class FundsMonitor {
 
     private final Map<Integer, Shortfall> shortfalls = new TreeMap<>();
 
-    /** A cache, so it is not in snapshots. */
-    private StaleExposure staleExposure;
+    /** A cache for one entry, so it is not in snapshots. */
+    private @Nullable StaleExposure staleExposure;
 
     FundsMonitor(
             Shard shard, Marks marks, Members members, Corrector corrector, GrantedLeases leases, FeedMonitor feeds) {
@@ -48,7 +49,6 @@ final class FundsMonitor {
         this.leases = leases;
         this.feeds = feeds;
         exposures = new ReportedExposures(shard);
-        staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines());
     }
 
     /** Must follow every change of the member's cash, profit or requirement. */
@@ -109,13 +109,18 @@ final class FundsMonitor {
         return areCurrent;
     }
 
-    void reviewMembers() {
+    void reviewMembers(GatewayPositions gatewayPositions) {
         for (int index = membersToReview.nextSetBit(0); index >= 0; index = membersToReview.nextSetBit(index + 1)) {
             LedgerMember member = members.getMember(index);
             reviewMarginCall(member);
-            reviewShortfall(member);
+            reviewShortfall(member, gatewayPositions);
             membersToReview.set(index, unconfirmedMarginCalls.containsKey(index) || shortfalls.containsKey(index));
         }
+    }
+
+    /** Must follow the entry's last change of a member's figures. */
+    void endEntry() {
+        staleExposure = null;
     }
 
     int getMarginCallCount() {
@@ -166,8 +171,8 @@ final class FundsMonitor {
     }
 
     private long computeStaleLoss(LedgerMember member) {
-        if (!staleExposure.isComputedFrom(shard.getReferenceData(), feeds.getStaleEngines())) {
-            staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines());
+        if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds.getStaleEngines())) {
+            staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines(), marks);
         }
         return staleExposure.computeLoss(member, members.getMemberPositions(), marks);
     }
@@ -223,11 +228,11 @@ final class FundsMonitor {
         }
     }
 
-    private void reviewShortfall(LedgerMember member) {
+    private void reviewShortfall(LedgerMember member, GatewayPositions gatewayPositions) {
         Pool pool = shard.getFundsPool(member);
         long outstanding = pool.getCapacity() - pool.getFree() - pool.getSettled();
         if (outstanding > 0 && member.getRequirement() + outstanding > member.getMarkedEquity()) {
-            getOrAddShortfall(member).reviewExcess(marks, corrector, this);
+            getOrAddShortfall(member).reviewExcess(marks, corrector, this, gatewayPositions);
         } else {
             shortfalls.remove(member.index);
         }

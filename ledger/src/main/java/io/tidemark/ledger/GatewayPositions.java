@@ -6,6 +6,7 @@ import io.tidemark.margin.LotChanges;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -14,6 +15,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
@@ -27,39 +30,14 @@ import org.agrona.collections.Int2ObjectHashMap;
 final class GatewayPositions {
     private static final int SCRATCH_ACCOUNT = 0;
 
-    /** Of one account. */
-    private static final class Difference {
-        final int account;
-
-        /** What the reported fills have collected from their freezes, less what the acknowledged ones have. */
-        long frozenCents;
-
-        // The latest epochs of the orders of the reported and the acknowledged fills.
-        int reportEpoch;
-        int ackEpoch;
-
-        /** Whether the gateway's positions are unknown until its next complete acknowledgement. */
-        boolean isIncomplete;
-
-        /** The close reserve that {@link #ackEpoch} has requested, and that is not granted yet. */
-        long requestedCents;
-
-        long withheldCents;
-        boolean isDirty;
-
-        Difference(int account) {
-            this.account = account;
-        }
-    }
-
     private final Shard shard;
     private final Members members;
     private final FundsMonitor monitor;
     private final ReserveGrantEncoder grantEncoder = new ReserveGrantEncoder();
-    private final Int2ObjectHashMap<Difference> differencesByAccount = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<FillDifference> differencesByAccount = new Int2ObjectHashMap<>();
 
     /** Empty between entries. */
-    private final Queue<Difference> dirtyDifferences = new ArrayDeque<>();
+    private final Queue<FillDifference> dirtyDifferences = new ArrayDeque<>();
 
     /** The gateway's lots less the shard's. */
     private final LotChanges lotDifferences = new LotChanges();
@@ -70,21 +48,39 @@ final class GatewayPositions {
     /** By gateway, as of the latest {@link #releaseReclaimedEpochs}. */
     private final int[] firstUnreclaimedEpochs;
 
+    /** By gateway. */
+    private final BitSet[] unreachableEngines;
+
+    private final BitSet allEngines = new BitSet();
+
+    /** The accounts for which an amount may be withheld: unsettled ones with both sides, and those that have requested a reserve. */
+    private final BitSet hedgedAccounts = new BitSet();
+
+    private final CloseSuspensions suspensions;
+
     GatewayPositions(Shard shard, Members members, FundsMonitor monitor) {
         this.shard = shard;
         this.members = members;
         this.monitor = monitor;
         firstUnreclaimedEpochs = new int[shard.layout.gatewayCount()];
+        unreachableEngines = new BitSet[firstUnreclaimedEpochs.length];
+        Arrays.setAll(unreachableEngines, gateway -> new BitSet());
+        allEngines.set(0, shard.layout.engineCount());
+        suspensions = new CloseSuspensions(shard, members);
     }
 
     /** {@code report} is of an account whose member this shard owns. */
     void onReport(FillReportDecoder report) {
-        Difference difference = markDirty(report.account());
+        FillDifference difference = markDirty(report.account());
         // A gateway acknowledges no fill that an engine of release 0.3.0 or earlier has reported.
         if (report.actingVersion() >= 4) {
             // The reserves of an earlier epoch are reclaimed, so positions that lack its last fills are no lower bound.
-            difference.isIncomplete |= report.epoch() > Math.max(difference.reportEpoch, difference.ackEpoch)
-                    && !lotDifferences.isEmpty(report.account());
+            difference.isIncomplete |=
+                    report.epoch() > difference.getLatestEpoch() && !lotDifferences.isEmpty(report.account());
+            difference.spansEpochs |= report.epoch() > difference.getLatestEpoch() && !areFillsEqual(difference);
+            difference.reportingEngines.set(
+                    shard.getReferenceData().getContract(report.contract()).engine());
+            difference.securedLossCents += report.securedLoss();
             difference.frozenCents += report.frozenAmount();
             difference.reportEpoch = Math.max(difference.reportEpoch, report.epoch());
             lotDifferences.addChange(
@@ -96,8 +92,10 @@ final class GatewayPositions {
     }
 
     void onAck(FillAckDecoder ack) {
-        Difference difference = markDirty(ack.account());
+        FillDifference difference = markDirty(ack.account());
+        difference.spansEpochs |= ack.epoch() > difference.getLatestEpoch() && !areFillsEqual(difference);
         difference.frozenCents -= ack.frozenAmount();
+        difference.securedLossCents -= ack.securedLoss();
         difference.isIncomplete = ack.complete() != Flag.TRUE;
         if (ack.epoch() > difference.ackEpoch) {
             difference.ackEpoch = ack.epoch();
@@ -107,29 +105,73 @@ final class GatewayPositions {
         lotDifferences.addChange(ack.account(), ack.contract(), ack.longSide() == Flag.TRUE, ack.lots());
     }
 
+    void onEngineStatus(int gateway, EngineStatusDecoder status) {
+        unreachableEngines[gateway].set(status.engine(), status.reachable() != Flag.TRUE);
+        hedgedAccounts.stream()
+                .filter(account -> shard.getReferenceData().getAccountGateway(account) == gateway)
+                .forEach(this::markDirty);
+    }
+
+    /** Follows new marks or margin rates in the figures of {@code member}. */
+    void onRevalued(LedgerMember member) {
+        for (int index = 0; index < member.accounts.size() && !hedgedAccounts.isEmpty(); index++) {
+            if (hedgedAccounts.get(member.accounts.getInt(index))) {
+                markDirty(member.accounts.getInt(index));
+            }
+        }
+        updatePools();
+    }
+
+    /**
+     * Returns what the member's figures and its loans both count: the close reserves and the secured losses of the fills that a
+     * gateway lacks. Takes time linear in the member's accounts.
+     */
+    long computeOverlap(LedgerMember member) {
+        long cents = 0;
+        for (int account : member.accounts) {
+            FillDifference difference = differencesByAccount.get(account);
+            // The loan of an earlier epoch may be reclaimed.
+            if (difference == null || isSettled(difference) || difference.spansEpochs) {
+                continue;
+            }
+            long excessCents = computeGatewayExcess(member, difference, allEngines);
+            // The acknowledged positions of an account with only one side are out of date, and it has no reserve.
+            boolean hasReserve = !difference.isIncomplete && scratchPositions.holdsBothSides(SCRATCH_ACCOUNT);
+            long reserveCents = hasReserve ? Math.max(0, -excessCents) : 0;
+            cents = limitCents(cents + reserveCents + Math.max(0, difference.securedLossCents));
+        }
+        return cents;
+    }
+
+    /** Must follow the entry's recalls. */
+    void reviewSuspensions() {
+        suspensions.reviewAccounts();
+    }
+
     /** Must follow the update of the requirements, and precede any grant or withdrawal. */
     void updatePools() {
         while (!dirtyDifferences.isEmpty()) {
-            Difference difference = dirtyDifferences.remove();
+            FillDifference difference = dirtyDifferences.remove();
             difference.isDirty = false;
             LedgerMember member = members.getMember(shard.getReferenceData().getAccountMember(difference.account));
             Pool pool = shard.getFundsPool(member);
             int firstEpoch = firstUnreclaimedEpochs[getGateway(difference)];
             difference.requestedCents = difference.ackEpoch < firstEpoch ? 0 : difference.requestedCents;
-            boolean isSettled = Math.max(difference.reportEpoch, difference.ackEpoch) < firstEpoch
-                    || (difference.frozenCents == 0
-                            && !difference.isIncomplete
-                            && lotDifferences.isEmpty(difference.account));
-            long excessCents = isSettled ? 0 : computeExcessRequirement(member, difference);
+            if (areFillsEqual(difference)) {
+                difference.spansEpochs = false;
+                difference.reportingEngines.clear();
+            }
+            boolean isSettled = isSettled(difference);
+            boolean isHedged = !isSettled && members.getAccountPositions().holdsBothSides(difference.account);
+            hedgedAccounts.set(difference.account, isHedged || difference.requestedCents > 0);
+            long excessCents = isHedged ? computeExcessRequirement(member, difference) : 0;
             long freeCents = pool.getFree() - pool.getWithheld() + difference.withheldCents - Math.max(0, excessCents);
             // While the positions differ, the requirement and the reserve may count the same lots. That must cause no
             // shortfall.
             if (difference.requestedCents > 0 && (isSettled || freeCents >= difference.requestedCents)) {
                 grantReserve(member, pool, difference);
             }
-            long withheldCents = Math.max(0, excessCents + difference.requestedCents);
-            shard.lender.addWithheld(pool, withheldCents - difference.withheldCents);
-            difference.withheldCents = withheldCents;
+            setWithheld(pool, difference, Math.max(0, excessCents + difference.requestedCents));
         }
     }
 
@@ -139,7 +181,7 @@ final class GatewayPositions {
      */
     void releaseReclaimedEpochs() {
         if (updateEpochs()) {
-            for (Difference difference : listDifferences()) {
+            for (FillDifference difference : listDifferences()) {
                 if (difference.withheldCents > 0 || difference.requestedCents > 0) {
                     markDirty(difference.account);
                 }
@@ -150,13 +192,12 @@ final class GatewayPositions {
 
     void writeSnapshot(DataOutput output) throws IOException {
         lotDifferences.writeTo(output);
-        Snapshots.writeEach(output, listDifferences(), difference -> {
-            output.writeInt(difference.account);
-            output.writeInt(difference.reportEpoch);
-            output.writeInt(difference.ackEpoch);
-            output.writeBoolean(difference.isIncomplete);
-            Snapshots.writeLongs(output, difference.frozenCents, difference.requestedCents, difference.withheldCents);
-        });
+        Snapshots.writeEach(output, listDifferences(), difference -> difference.writeSnapshot(output));
+        Snapshots.writeBits(output, hedgedAccounts);
+        for (BitSet engines : unreachableEngines) {
+            Snapshots.writeBits(output, engines);
+        }
+        suspensions.writeSnapshot(output);
     }
 
     /** The lender must be restored first. */
@@ -165,37 +206,79 @@ final class GatewayPositions {
         if (Snapshots.getVersion(input) >= 4) {
             lotDifferences.readFrom(input);
             Snapshots.readEach(input, () -> {
-                var difference = new Difference(input.readInt());
-                difference.reportEpoch = input.readInt();
-                difference.ackEpoch = input.readInt();
-                difference.isIncomplete = input.readBoolean();
-                difference.frozenCents = input.readLong();
-                difference.requestedCents = input.readLong();
-                difference.withheldCents = input.readLong();
+                FillDifference difference = FillDifference.readSnapshot(input);
                 differencesByAccount.put(difference.account, difference);
             });
+            Snapshots.readBits(input, hedgedAccounts);
+            for (BitSet engines : unreachableEngines) {
+                Snapshots.readBits(input, engines);
+            }
+            suspensions.readSnapshot(input);
         }
+    }
+
+    private boolean areFillsEqual(FillDifference difference) {
+        return difference.frozenCents == 0
+                && difference.securedLossCents == 0
+                && !difference.isIncomplete
+                && lotDifferences.isEmpty(difference.account);
+    }
+
+    private boolean isSettled(FillDifference difference) {
+        return difference.getLatestEpoch() < firstUnreclaimedEpochs[getGateway(difference)]
+                || areFillsEqual(difference);
+    }
+
+    private void setWithheld(Pool pool, FillDifference difference, long cents) {
+        long blockedCents =
+                difference.reportingEngines.intersects(unreachableEngines[getGateway(difference)]) ? cents : 0;
+        shard.lender.addWithheld(pool, cents - difference.withheldCents);
+        shard.lender.addBlocked(pool, blockedCents - difference.blockedCents);
+        difference.withheldCents = cents;
+        difference.blockedCents = blockedCents;
+        suspensions.setBlocked(difference.account, blockedCents > 0);
     }
 
     /**
      * Returns what the gateway counts as collected or frozen for the account's fills, less what the shard counts. The gross margin
      * limits that, because no close raises the requirement beyond it.
      */
-    private long computeExcessRequirement(LedgerMember member, Difference difference) {
+    private long computeExcessRequirement(LedgerMember member, FillDifference difference) {
         int account = difference.account;
-        PositionStore positions = members.getAccountPositions();
-        if (!positions.holdsBothSides(account)) {
-            return 0;
-        }
         long shardCents = members.getAccountRequirement(member, account);
-        long cents = member.valuation.computeGrossMargin(positions, account) - shardCents;
+        long cents = member.valuation.computeGrossMargin(members.getAccountPositions(), account) - shardCents;
         if (!difference.isIncomplete) {
-            scratchPositions.copyAccount(positions, account, SCRATCH_ACCOUNT);
-            lotDifferences.visitChanges(account, scratchUpdater);
-            long gatewayCents = member.valuation.computeRequirement(scratchPositions, SCRATCH_ACCOUNT);
-            cents = Math.min(cents, limitCents(gatewayCents - shardCents) + difference.frozenCents);
+            cents = Math.min(
+                    cents, computeGatewayExcess(member, difference, unreachableEngines[getGateway(difference)]));
         }
         return limitCents(cents);
+    }
+
+    /**
+     * Like {@link #computeExcessRequirement}, without its limit, and leaves the gateway's positions in {@link #scratchPositions}. The
+     * lots that the gateway lacks from {@code repricedEngines} count at their current margin if that exceeds their freeze.
+     */
+    private long computeGatewayExcess(LedgerMember member, FillDifference difference, BitSet repricedEngines) {
+        int account = difference.account;
+        PositionStore positions = members.getAccountPositions();
+        scratchPositions.copyAccount(positions, account, SCRATCH_ACCOUNT);
+        lotDifferences.visitChanges(account, scratchUpdater);
+        long marginCents = repricedEngines.isEmpty() ? 0 : sumMissingMargin(member, account, repricedEngines);
+        return limitCents(member.valuation.computeRequirement(scratchPositions, SCRATCH_ACCOUNT)
+                        - members.getAccountRequirement(member, account))
+                + (marginCents > 0 ? Math.max(marginCents, difference.frozenCents) : difference.frozenCents);
+    }
+
+    private long sumMissingMargin(LedgerMember member, int account, BitSet engines) {
+        var sum = new WideSum();
+        lotDifferences.visitChanges(account, (unused, contract, isLong, lots) -> {
+            if (lots < 0
+                    && engines.get(
+                            shard.getReferenceData().getContract(contract).engine())) {
+                sum.addProduct(-lots, member.valuation.getLotMargin(contract));
+            }
+        });
+        return limitCents(sum.divideRoundingDown(1));
     }
 
     /** An expiry may have removed the lots that a difference is about. */
@@ -205,7 +288,7 @@ final class GatewayPositions {
     }
 
     /** A fenced epoch gets nothing, so its request stays withheld until the reclaim. */
-    private void grantReserve(LedgerMember member, Pool pool, Difference difference) {
+    private void grantReserve(LedgerMember member, Pool pool, FillDifference difference) {
         int gateway = getGateway(difference);
         if (difference.ackEpoch >= shard.lender.getFirstUnfencedEpoch(gateway)) {
             long cents = shard.lender.lendReserve(pool, gateway, difference.ackEpoch, difference.requestedCents);
@@ -223,8 +306,8 @@ final class GatewayPositions {
         }
     }
 
-    private Difference markDirty(int account) {
-        Difference difference = differencesByAccount.computeIfAbsent(account, (int key) -> new Difference(key));
+    private FillDifference markDirty(int account) {
+        FillDifference difference = differencesByAccount.computeIfAbsent(account, (int key) -> new FillDifference(key));
         if (!difference.isDirty) {
             difference.isDirty = true;
             dirtyDifferences.add(difference);
@@ -243,11 +326,11 @@ final class GatewayPositions {
         return hasChanged;
     }
 
-    private int getGateway(Difference difference) {
+    private int getGateway(FillDifference difference) {
         return shard.getReferenceData().getAccountGateway(difference.account);
     }
 
-    private List<Difference> listDifferences() {
+    private List<FillDifference> listDifferences() {
         return differencesByAccount.values().stream()
                 .sorted(Comparator.comparingInt(difference -> difference.account))
                 .toList();

@@ -37,6 +37,7 @@ import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DeficitReportDecoder;
+import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
@@ -270,6 +271,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case ExposureReportDecoder.TEMPLATE_ID ->
                 monitor.onExposureReport(
                         sourceGroup, Messages.wrapDecoder(new ExposureReportDecoder(), buffer, offset));
+            case EngineStatusDecoder.TEMPLATE_ID ->
+                feeds.getGatewayPositions()
+                        .onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
@@ -303,7 +307,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         feeds.publishFills();
         leases.endEntry();
         feeds.getGatewayPositions().releaseReclaimedEpochs();
-        corrector.runSlice(monitor::onFiguresChanged);
+        corrector.runSlice(this::onRevalued);
         int tradingDay = getTradingDay();
         settlement.settleIfReady();
         if (tradingDay != getTradingDay()) {
@@ -313,11 +317,18 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         recorder.followSettlement();
         monitor.reviewFeeds();
         transfers.advanceWithdrawals();
-        monitor.reviewMembers();
+        monitor.reviewMembers(feeds.getGatewayPositions());
         shard.lender.endEntry();
+        feeds.getGatewayPositions().reviewSuspensions();
         corrector.sendNotice();
         receiver.completeChanges();
         authority.advanceRollouts();
+        monitor.endEntry();
+    }
+
+    private void onRevalued(LedgerMember member) {
+        monitor.onFiguresChanged(member);
+        feeds.getGatewayPositions().onRevalued(member);
     }
 
     @Override

@@ -46,7 +46,7 @@ final class Shortfall {
         Arrays.fill(caps, Long.MAX_VALUE);
     }
 
-    void reviewExcess(Marks marks, Corrector corrector, FundsMonitor monitor) {
+    void reviewExcess(Marks marks, Corrector corrector, FundsMonitor monitor, GatewayPositions gatewayPositions) {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
         long frozenTotal = 0;
@@ -62,11 +62,11 @@ final class Shortfall {
                 isResponseDue |= shard.outbox.isResponsive(gateway);
             }
         }
-        long excess = Math.min(frozenTotal, member.getRequirement() + frozenTotal - member.getMarkedEquity());
-        if (excess <= 0) {
+        long excess = member.getRequirement() + frozenTotal - member.getMarkedEquity();
+        if (Math.min(frozenTotal, excess) <= 0) {
             resetConfirmation();
         } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
-            lowerCaps(frozen, excess);
+            lowerCaps(frozen, excess - gatewayPositions.computeOverlap(member));
             resetConfirmation();
         }
     }

@@ -17,7 +17,7 @@ final class StaleExposure {
     /** The most that a fill on a stale engine can lose per cent of its freeze. */
     private final double maxLossRatio;
 
-    StaleExposure(ReferenceData referenceData, BitSet staleEngines) {
+    StaleExposure(ReferenceData referenceData, BitSet staleEngines, Marks marks) {
         this.referenceData = referenceData;
         this.staleEngines = (BitSet) staleEngines.clone();
         double ratio = 0;
@@ -25,10 +25,13 @@ final class StaleExposure {
             Contract contract = referenceData.getContract(index);
             if (staleEngines.get(contract.engine()) && !referenceData.isExpired(index)) {
                 staleProducts.set(contract.product());
-                long range = referenceData.computeLotValue(index, contract.upperLimit())
-                        - referenceData.computeLotValue(index, contract.lowerLimit());
-                long minLotMargin = referenceData.computeLotMargin(
-                        index, Math.max(contract.lowerLimit(), Math.min(contract.upperLimit(), 0)));
+                // Marks move beyond narrowed limits, and fills may precede the narrowing.
+                long lowerBound = Math.min(contract.lowerLimit(), marks.getLowerBound(index));
+                long upperBound = Math.max(contract.upperLimit(), marks.getUpperBound(index));
+                long range = referenceData.computeLotValue(index, upperBound)
+                        - referenceData.computeLotValue(index, lowerBound);
+                long minLotMargin =
+                        referenceData.computeLotMargin(index, Math.max(lowerBound, Math.min(upperBound, 0)));
                 ratio = Math.max(ratio, (double) MarginMath.roundDownToCents(range) / Math.max(1, minLotMargin));
             }
         }

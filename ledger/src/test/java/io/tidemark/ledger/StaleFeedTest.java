@@ -2,11 +2,14 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Engine 0 owns X1, whose lower limit is 500.00 a lot below its price. Member SMALL has 1,000.00 on shard 0. */
@@ -49,6 +52,17 @@ class StaleFeedTest {
         assertThat(buyHealthyContract(2)).isEqualTo("accepted");
         assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
         assertThat(exchange.getStatus(restingOrderId)).isEqualTo("accepted");
+    }
+
+    @Test
+    void creditOnASilentEngineCountsAtTheWidestLimitsOfTheDay() {
+        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 1, "100");
+        exchange.executeCommand(new Command.SetPriceLimits(
+                List.of(new Command.PriceLimits("X1", Prices.parse("99"), Prices.parse("101")))));
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
     }
 
     @Test

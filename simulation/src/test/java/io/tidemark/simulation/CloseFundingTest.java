@@ -77,9 +77,6 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B114: a filled close's reserve counts twice in a shortfall while its gateway lacks the fill",
-                withExceptions = AssertionError.class)
         void fillThatTheGatewayLacksCausesNoShortfall() {
             var order = createOrder(0, X2, Side.BUY, Effect.OPEN, 10, "100");
             assertSucceeds(order, createClose(X1, Side.SELL, 40, "100"));
@@ -90,6 +87,22 @@ class CloseFundingTest {
             healFaults();
 
             assertThat(describeEvents(order)).containsExactly("accepted 10");
+        }
+
+        @Test
+        void fillThatTheGatewayLacksHidesNoRealShortfall() {
+            var olderOrder = createOrder(1, X2, Side.BUY, Effect.OPEN, 5, "100");
+            var newerOrder = createOrder(1, X2, Side.BUY, Effect.OPEN, 5, "100");
+            assertSucceeds(olderOrder, newerOrder, createClose(X1, Side.SELL, 40, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+            exchange.executeRequest(createCounterOrder(X1, Side.BUY, 40, "100"));
+            runForMs(500);
+            assertThat(describeEvents(newerOrder)).containsExactly("accepted 5");
+
+            exchange.sendRequest(createMark("120"));
+            runForMs(500);
+
+            assertThat(describeEvents(newerOrder)).containsExactly("accepted 5", "cancelled 5 shortfall");
         }
 
         @Test
@@ -179,13 +192,89 @@ class CloseFundingTest {
             assertResponse(createBuy(1, 99, "100"), Reason.CREDIT_UNAVAILABLE);
             Call withdrawal = exchange.sendRequest(createWithdrawal("9999"));
             runForMs(1_000);
-            assertThat(withdrawal.isAnswered()).isFalse();
+            assertThat(exchange.getLedgerFunds(MEMBER).cash()).isEqualTo(10_000_00);
             assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
             healFaults();
 
             assertThat(withdrawal.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
             assertFunds("5000", "0");
             assertWithdrawable("5000");
+        }
+
+        @Test
+        void securedLossOfAFillThatTheGatewayLacksCausesNoShortfall() {
+            var order = createOrder(0, X2, Side.BUY, Effect.OPEN, 10, "100");
+            assertSucceeds(order, createClose(X1, Side.SELL, 10, "50"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+
+            exchange.executeRequest(createCounterOrder(X1, Side.BUY, 10, "50"));
+            runForMs(500);
+            healFaults();
+
+            assertThat(describeEvents(order)).containsExactly("accepted 10");
+            assertSucceeds(createMark("99"));
+            runForMs(500);
+            assertThat(describeEvents(order)).containsExactly("accepted 10", "cancelled 10 shortfall");
+        }
+
+        @Test
+        void requestsAreDecidedWhileAGatewayCannotReachTheEngineOfAHedge() {
+            exchange.enableSnapshotChecks();
+            completeHedgeUnseenByGateway();
+            runForMs(2_000);
+
+            assertResponse(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createDeposit("100"), Reason.NONE);
+            runForMs(100);
+            assertResponse(createBuy(1, 1, "100"), Reason.NONE);
+            assertResponse(createBuy(1, 99, "100"), Reason.INSUFFICIENT_FUNDS);
+            healFaults();
+
+            assertResponse(createBuy(1, 100, "100"), Reason.NONE);
+        }
+
+        @Test
+        void higherMarginRateRaisesWhatIsWithheldForAHedge() {
+            assertSucceeds(createDeposit("10000"));
+            completeHedgeUnseenByGateway();
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
+
+            // A close of the long lots would leave a requirement of 15,000.
+            assertResponse(createWithdrawal("5000.01"), Reason.INSUFFICIENT_FUNDS);
+            healFaults();
+            assertWithdrawable("20000");
+        }
+
+        @Test
+        void closesOfAHedgeStopWhileItsMarginCannotBeWithheld() {
+            exchange.enableSnapshotChecks();
+            var restingClose = createClose(X1, Side.SELL, 40, "101");
+            assertSucceeds(restingClose);
+            completeHedgeUnseenByGateway();
+            runForMs(2_000);
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
+            runForMs(100);
+
+            assertThat(describeEvents(restingClose)).containsExactly("accepted 40", "cancelled 40 credit_unavailable");
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createDeposit("20000"), Reason.NONE);
+            runForMs(100);
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
+        }
+
+        @Test
+        void lotsThatTheGatewayLacksCountAtTheCurrentMarginRate() {
+            assertSucceeds(createDeposit("50000"));
+            completeHedgeUnseenByGateway(/* lots= */ 150);
+            runForMs(2_000);
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
+
+            // A close of the 50 long lots would leave 150 short ones, at 300 each.
+            assertResponse(createWithdrawal("15000.01"), Reason.INSUFFICIENT_FUNDS);
         }
 
         @Test
@@ -286,9 +375,13 @@ class CloseFundingTest {
         }
 
         private void completeHedgeUnseenByGateway() {
-            assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, 50, "100"));
+            completeHedgeUnseenByGateway(/* lots= */ 50);
+        }
+
+        private void completeHedgeUnseenByGateway(int lots) {
+            assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, lots, "100"));
             exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
-            assertResponse(createCounterOrder(X2, Side.BUY, 50, "100"), Reason.NONE);
+            assertResponse(createCounterOrder(X2, Side.BUY, lots, "100"), Reason.NONE);
             runForMs(200);
         }
     }

@@ -46,10 +46,9 @@ class FaultSimulationTest {
         verifySeed(910_536);
     }
 
-    /** A new message redraws what a seed does, so find other seeds before taking this for a fix. */
     @Test
     @ExpectedToFail(
-            value = "B105: a request fails during a long fault of groups that it does not need",
+            value = "B105: a margin rate stays in progress while a gateway cannot reach the engine of a close",
             withExceptions = AssertionError.class)
     void requestsAreDecidedDuringAFaultOfOtherGroups() throws InterruptedException {
         for (long seed : new long[] {910_610, 910_619, 910_846}) {

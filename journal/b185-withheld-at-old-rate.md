@@ -1,0 +1,19 @@
+# B185: a higher margin rate during a partition reopened B13
+
+**Found by** a tester, a model, by reading. We reproduced it in the simulator.
+
+**Symptom.** A gateway lacked the fill that completed a hedge, and the margin rate tripled. The member withdrew all but the old margin, and its gateway still took a close of the hedge for nothing.
+
+**Cause.** The amount that [B13](b13-unreported-hedge.md) withholds was computed only at a fill or an acknowledgement, counted the missing lots at their old freeze, and had no effect if the pool lacked it.
+
+**Fix.**
+
+- Each revaluation of a member recomputes the amount.
+- Once the gateway has reported the engine as unresponsive, the missing lots count at their current margin, and the shard recalls slices to cover the amount.
+- If the member lacks it, the shard suspends the account's closes (`CloseSuspensions`). The gateway rejects new ones and cancels the live ones, until a deposit or the fills arrive.
+
+**Tests.** In `CloseFundingTest`: `higherMarginRateRaisesWhatIsWithheldForAHedge`, `lotsThatTheGatewayLacksCountAtTheCurrentMarginRate` and `closesOfAHedgeStopWhileItsMarginCannotBeWithheld`.
+
+**Limits.** The last two steps start 1 to 2 s after the partition does, which is the time in which a price move binds. A command completes without waiting for the cancels. Opening orders are not suspended.
+
+**Cost.** The amount is an upper bound, up to the account's gross margin. So a close that the member could fund can be refused or cancelled, if its funds are short during such a partition.
