@@ -116,7 +116,7 @@
 
   <!-- Gateway to the shard of the account's member: lots of the OrderFilled messages of version 4 or later that it has
        applied. It precedes the return of what they have freed. While an account holds only one side, its fills add up
-       and wait, unless one has a securedLoss. -->
+       and wait, unless one has a securedLoss or a requestedReserve is outstanding. -->
   <sbe:message name="FillAck" id="260" sinceVersion="4">
     <field name="lots" id="1" type="int64" description="Negative for closed lots"/>
     <field name="frozenAmount" id="2" type="int64" description="The sum over the fills"/>
@@ -133,6 +133,15 @@
   <sbe:message name="EngineStatus" id="320" sinceVersion="4">
     <field name="engine" id="1" type="int32"/>
     <field name="reachable" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- A RemoveOrder that an operator's change awaits, from a gateway through shard 0 to an engine that the gateway
+       cannot reach. It returns the same way once the order can no longer trade. -->
+  <sbe:message name="RelayedCancel" id="322" sinceVersion="4">
+    <field name="orderKey" id="1" type="int64"/>
+    <field name="changeNumber" id="2" type="int64"/>
+    <field name="gateway" id="3" type="int32"/>
+    <field name="engine" id="4" type="int32"/>
   </sbe:message>
 
   <!-- Shard to gateway: while suspended, the account takes no close, and its live ones are cancelled. -->

@@ -59,6 +59,8 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.PositionTotalDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.RelayedCancelDecoder;
+import io.tidemark.protocol.wire.RelayedCancelEncoder;
 import io.tidemark.protocol.wire.RemovalAckEncoder;
 import io.tidemark.protocol.wire.RemovalProbeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
@@ -96,6 +98,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final ExchangeSettings settings;
     private final MessageWriter writer;
     private final Holder holder;
+    private final EarlyCancels earlyCancels;
     private final BookOrderTable orders;
     private final BookOrderPrefetcher prefetcher;
     private final Reporter reporter;
@@ -148,6 +151,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         lots = new EngineLots(
                 settings, pool, deferredOrders, holder, new DemandReporter(layout, opening, holder, outbox));
         firstUnfencedEpoch = new int[layout.gatewayCount()];
+        earlyCancels = new EarlyCancels(layout.gatewayCount());
         reservations = new LotReservations(settings, lots, firstUnfencedEpoch, outbox);
         pacer = new StepPacer(
                 policy.stepSize(),
@@ -310,6 +314,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case ReservationReleaseDecoder.TEMPLATE_ID -> reservations.onRelease(sourceGroup, buffer, offset);
             case RemoveOrdersDecoder.TEMPLATE_ID ->
                 onRemoveOrders(sourceGroup, Messages.wrapDecoder(new RemoveOrdersDecoder(), buffer, offset));
+            case RelayedCancelDecoder.TEMPLATE_ID ->
+                onRelayedCancel(sourceGroup, Messages.wrapDecoder(new RelayedCancelDecoder(), buffer, offset));
             case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
             case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
                 enableCancelOnDisconnect(
@@ -400,6 +406,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         lots.writeSnapshot(output);
         directCancels.writeSnapshot(output);
         reservations.writeSnapshot(output);
+        earlyCancels.writeSnapshot(output);
     }
 
     @Override
@@ -424,6 +431,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         lots.readSnapshot(input, orders);
         directCancels.readSnapshot(input);
         reservations.readSnapshot(input);
+        earlyCancels.readSnapshot(input);
     }
 
     @Override
@@ -558,6 +566,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             matcher.endOrder(order, Reason.KILL_SWITCH);
         } else if (cancelReason != Reason.NONE) {
             matcher.endOrder(order, cancelReason);
+        } else if (earlyCancels.takeCancel(gateway, order.getKey())) {
+            matcher.endOrder(order, Reason.NONE);
         } else {
             limitCheck.placeOrder(order, isFromFirstRelease ? Reason.NONE : message.refusal());
         }
@@ -568,6 +578,20 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         if (order != null && !matcher.cancelIfSelected(order)) {
             matcher.cancelOrder(order, Reason.NONE);
         }
+    }
+
+    private void onRelayedCancel(int shardGroup, RelayedCancelDecoder cancel) {
+        if (orders.findOrder(cancel.gateway(), cancel.orderKey()) == null) {
+            earlyCancels.addCancel(cancel.gateway(), cancel.orderKey());
+        }
+        onRemove(cancel.gateway(), cancel.orderKey());
+        writer.send(
+                shardGroup,
+                writer.begin(new RelayedCancelEncoder())
+                        .orderKey(cancel.orderKey())
+                        .changeNumber(cancel.changeNumber())
+                        .gateway(cancel.gateway())
+                        .engine(cancel.engine()));
     }
 
     private void enableCancelOnDisconnect(int gateway, long orderKey) {

@@ -48,7 +48,8 @@ final class FillAcks {
         long lots = !isAwaited(fill) ? 0 : order.isOpening ? fill.quantity() : -fill.quantity();
         account.unsentFrozen += isAwaited(fill) ? fill.frozenAmount() : 0;
         long securedLoss = isAwaited(fill) ? fill.securedLoss() : 0;
-        if (!heldBothSides && !account.holdsBothSides() && securedLoss == 0) {
+        // The shard may grant a requested reserve only once it has the same fills.
+        if (!heldBothSides && !account.holdsBothSides() && securedLoss == 0 && account.requestedReserve == 0) {
             unsentLots.addChange(account.index, order.contract, order.isLongSide(), lots);
             return;
         }

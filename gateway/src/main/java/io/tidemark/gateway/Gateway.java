@@ -56,6 +56,7 @@ import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RemovalAckDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.ReserveGrantDecoder;
@@ -170,7 +171,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         closeCancels = new CloseCancels(contracts, positions, orders, holder, fencedHedges, pacer, engines);
         reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits, fencedHedges, closeCancels);
         exemptCloses = new ExemptCloses(accounts, reserves);
-        reserveReviews = new ReserveReviews(accounts, reserves, exemptCloses, writer);
+        var cancelRelay = new CancelRelay(index, contracts, orders, holder, markProbes, closeCancels, engines, writer);
+        reserveReviews = new ReserveReviews(accounts, reserves, exemptCloses, cancelRelay, writer);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
@@ -585,6 +587,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
                 credit.setMarginCall(status.member(), status.inMarginCall() == Flag.TRUE);
             }
+            case RelayedCancelDecoder.TEMPLATE_ID ->
+                reserveReviews.onRelayedCancelConfirmed(
+                        wrapDecoder(new RelayedCancelDecoder(), buffer, offset).changeNumber());
             case CloseSuspensionDecoder.TEMPLATE_ID -> {
                 CloseSuspensionDecoder suspension = wrapDecoder(new CloseSuspensionDecoder(), buffer, offset);
                 credit.setClosesSuspended(suspension.account(), suspension.suspended() == Flag.TRUE);

@@ -41,6 +41,10 @@ final class MarkProbes {
         return outbox.isResponsive(engineGroup) && !awaitedGroups.get(engineGroup);
     }
 
+    boolean areAllCurrent() {
+        return awaitedGroups.isEmpty();
+    }
+
     void onResponse(int engineGroup) {
         awaitedGroups.clear(engineGroup);
         sendStatus(engineGroup, /* isReachable= */ true);

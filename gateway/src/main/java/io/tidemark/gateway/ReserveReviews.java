@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.agrona.collections.MutableInteger;
 
 /**
  * Resizes the close reserves when their need changes without an order or a fill: after new marks, margin rates or spreads, and at
@@ -23,11 +24,16 @@ final class ReserveReviews {
     private static final int MAX_SEARCHES_PER_ENTRY = 64;
 
     private record PendingAck(
-            int group, long changeNumber, List<AccountState> unfundedAccounts, List<Integer> revokedMembers) {}
+            int group,
+            long changeNumber,
+            List<AccountState> unfundedAccounts,
+            List<Integer> revokedMembers,
+            MutableInteger relayedCancelCount) {}
 
     private final AccountStates accounts;
     private final CloseReserves reserves;
     private final ExemptCloses exemptCloses;
+    private final CancelRelay relay;
     private final MessageWriter writer;
     private final List<PendingAck> pendingAcks = new ArrayList<>();
 
@@ -41,7 +47,13 @@ final class ReserveReviews {
 
     private long nowNs;
 
-    ReserveReviews(AccountStates accounts, CloseReserves reserves, ExemptCloses exemptCloses, MessageWriter writer) {
+    ReserveReviews(
+            AccountStates accounts,
+            CloseReserves reserves,
+            ExemptCloses exemptCloses,
+            CancelRelay relay,
+            MessageWriter writer) {
+        this.relay = relay;
         this.exemptCloses = exemptCloses;
         this.accounts = accounts;
         this.reserves = reserves;
@@ -87,9 +99,18 @@ final class ReserveReviews {
                         .changeNumber(changeNumber)
                         .exceededLimitCount(0)
                         .complete(Flag.FALSE));
-        pendingAcks.add(new PendingAck(sourceGroup, changeNumber, unfundedAccounts, revokedMembers));
+        pendingAcks.add(
+                new PendingAck(sourceGroup, changeNumber, unfundedAccounts, revokedMembers, new MutableInteger()));
         revokedMembers = new ArrayList<>();
         unfundedAccounts = new ArrayList<>();
+    }
+
+    void onRelayedCancelConfirmed(long changeNumber) {
+        for (PendingAck ack : pendingAcks) {
+            if (ack.changeNumber() == changeNumber) {
+                ack.relayedCancelCount().decrement();
+            }
+        }
     }
 
     void runPassStep() {
@@ -115,11 +136,14 @@ final class ReserveReviews {
     void sendDueAcks() {
         for (int index = pendingAcks.size() - 1; index >= 0; index--) {
             PendingAck ack = pendingAcks.get(index);
-            ack.unfundedAccounts().removeIf(account -> !reserves.awaitsFunding(account));
+            ack.unfundedAccounts()
+                    .removeIf(account -> !reserves.awaitsFunding(account) || tryRelayCancels(ack, account));
             ack.revokedMembers()
                     .removeIf(
                             member -> !exemptCloses.awaitsReview(Objects.requireNonNull(accounts.findMember(member))));
-            if (ack.unfundedAccounts().isEmpty() && ack.revokedMembers().isEmpty()) {
+            if (ack.unfundedAccounts().isEmpty()
+                    && ack.revokedMembers().isEmpty()
+                    && ack.relayedCancelCount().get() == 0) {
                 ExchangeSettings.acknowledgeChange(ack.group(), ack.changeNumber(), writer);
                 pendingAcks.remove(index);
             } else {
@@ -142,6 +166,7 @@ final class ReserveReviews {
             output.writeLong(ack.changeNumber());
             writeAccounts(output, ack.unfundedAccounts());
             Snapshots.writeEach(output, ack.revokedMembers(), output::writeInt);
+            output.writeInt(ack.relayedCancelCount().get());
         });
     }
 
@@ -157,8 +182,18 @@ final class ReserveReviews {
         revokedMembers = readMembers(input);
         Snapshots.readEach(
                 input,
-                () -> pendingAcks.add(
-                        new PendingAck(input.readInt(), input.readLong(), readAccounts(input), readMembers(input))));
+                () -> pendingAcks.add(new PendingAck(
+                        input.readInt(),
+                        input.readLong(),
+                        readAccounts(input),
+                        readMembers(input),
+                        new MutableInteger(input.readInt()))));
+    }
+
+    private boolean tryRelayCancels(PendingAck ack, AccountState account) {
+        int cancelCount = relay.relayCancels(account, ack.group(), ack.changeNumber());
+        ack.relayedCancelCount().addAndGet(cancelCount);
+        return cancelCount > 0;
     }
 
     private static void writeAccounts(DataOutput output, List<AccountState> selectedAccounts) throws IOException {

@@ -61,6 +61,7 @@ import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.PositionQueryDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
 import io.tidemark.protocol.wire.RelayRequestDecoder;
+import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
@@ -271,6 +272,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case ExposureReportDecoder.TEMPLATE_ID ->
                 monitor.onExposureReport(
                         sourceGroup, Messages.wrapDecoder(new ExposureReportDecoder(), buffer, offset));
+            case RelayedCancelDecoder.TEMPLATE_ID -> {
+                RelayedCancelDecoder cancel = Messages.wrapDecoder(new RelayedCancelDecoder(), buffer, offset);
+                int group = sourceGroup == cancel.gateway()
+                        ? shard.layout.getEngineGroup(cancel.engine())
+                        : cancel.gateway();
+                shard.outbox.send(group, buffer, offset, Messages.HEADER_LENGTH + cancel.encodedLength());
+            }
             case EngineStatusDecoder.TEMPLATE_ID ->
                 feeds.getGatewayPositions()
                         .onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));

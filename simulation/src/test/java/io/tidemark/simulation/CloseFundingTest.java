@@ -54,6 +54,28 @@ class CloseFundingTest {
         }
 
         @Test
+        void marginRateCompletesWhileTheGatewayCannotReachTheEngineOfAnUnfundedClose() {
+            exchange.enableSnapshotChecks();
+            var restingClose = createClose(X1, Side.SELL, 25, "110");
+            var closeInTransit = createClose(X1, Side.SELL, 25, "110");
+            var counterOrder = createCounterOrder(X1, Side.BUY, 50, "110");
+            assertSucceeds(restingClose);
+            exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
+            assertResponse(closeInTransit, Reason.NONE);
+
+            Call change = exchange.sendRequest(createCommand(new Command.SetMarginRate("P", 3_000)));
+            runForMs(2_000);
+
+            assertThat(change.isAnswered()).isTrue();
+            assertResponse(counterOrder, Reason.NONE);
+            healFaults();
+            assertThat(describeEvents(counterOrder)).containsExactly("accepted 50");
+            assertThat(describeEvents(restingClose)).containsExactly("accepted 25", "cancelled 25 insufficient_funds");
+            assertThat(describeEvents(closeInTransit))
+                    .containsExactly("accepted 25", "cancelled 25 insufficient_funds");
+        }
+
+        @Test
         void higherMarginRateRaisesTheReserveBeforeItCompletes() {
             assertSucceeds(createClose(X1, Side.SELL, 15, "110"));
 
@@ -289,6 +311,25 @@ class CloseFundingTest {
 
             assertThat(withdrawal.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
             assertThat(describeEvents(close)).containsExactly("accepted 50");
+        }
+
+        @Test
+        void requestedReserveIsSettledAfterTheAccountHasLostItsHedge() {
+            assertSucceeds(createClose(X1, Side.SELL, 50, "99"), createOrder(0, X2, Side.SELL, Effect.OPEN, 50, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), getMemberShardGroup());
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), getMemberShardGroup());
+            for (var order : List.of(
+                    createCounterOrder(X2, Side.BUY, 50, "100"),
+                    createCounterOrder(X1, Side.BUY, 50, "99"),
+                    createCounterOrder(X2, Side.SELL, 1, "100"),
+                    createClose(X2, Side.BUY, 1, "100"))) {
+                assertResponse(order, Reason.NONE);
+                runForMs(20);
+            }
+
+            healFaults();
+
+            assertWithdrawable("4600");
         }
 
         @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultSimulationTest {
     @Test
@@ -47,9 +46,6 @@ class FaultSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B105: a margin rate stays in progress while a gateway cannot reach the engine of a close",
-            withExceptions = AssertionError.class)
     void requestsAreDecidedDuringAFaultOfOtherGroups() throws InterruptedException {
         for (long seed : new long[] {910_610, 910_619, 910_846}) {
             verifySeed(seed);
