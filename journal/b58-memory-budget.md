@@ -1,6 +1,8 @@
 # B58: a node runs out of memory within its budget
 
-Found by a model in the journal's own list of limits. **Partly fixed.**
+Found by a model in the journal's own list of limits.
+
+## The order capacity
 
 **Cause.** A group's order capacity came from its leader's heap and the opening data alone.
 
@@ -9,6 +11,23 @@ events that wait for them, have the `InputBudget` (B7, B51).
 
 **Tests.** `MemoryBudgetTest.groupHoldsWhatFitsItsSmallestHeap` and `addedAccountsLowerTheOrderCapacity`.
 
-**Still open,** shown by `heapBelowTheFixRetentionIsRefused`. The budget omits FIX retention (80 MiB of messages on each gateway, plus ids), the index of a retention above the default (4 bytes an entry),
-and the copy of a gateway that regenerates events. Reserving the FIX retention would add 4 GiB to the minimum heap of a full-size node, whether or not anybody uses FIX. The right fix scales the retention with the
-heap, which changes the state machine's documented limits. There was no time to build and test it. A replica that restarts with a heap too small for the orders that its group already holds also still fails.
+## What the budget omitted
+
+| Omitted | Fix | Test |
+|---|---|---|
+| FIX statuses and ids, up to 44 MiB a gateway, and 80 MiB of messages off the heap | The node's gateways with FIX sessions share a part of the budget. The logged capacity carries the percentage of the full limits that fits, and a lower one evicts | `MemoryBudgetTest.gatewaysThatAllServeFixFitTheMemoryAtTheirLimits`, `OrderCapacityTest` |
+| The session's record of a live FIX order, about 220 bytes | Such an order counts twice | `OrderCapacityTest.fixOrderCountsTwice` |
+| A copy of each gateway that regenerates events | The budget has one copy for 8 gateways, and `ReplayerCache` makes them take turns | `ReplayerCacheTest` |
+| The log's index. An idle group writes records of 80 bytes, so it took up to 16 MiB at the default retention | It takes 2 bytes a record instead of 4, and the budget counts what a raised retention adds | `RecordEndsTest`, `heapBelowTheIndexOfARaisedRetentionIsRefused` |
+
+The sizes are computed from the objects' layouts. No real node was made to run out of memory by these omissions: with 400 MiB and one gateway, 216,533 live FIX orders, 500,000 further ids and a resume from position 0
+fitted into the share that connections were not using. With the fix the same run stops at 86,222 orders.
+
+*Wrong guess:* the first test expected a refused start, because it took the FIX messages to be on the heap. Reserving the full FIX limits would add 2 GiB at full size, whether or not anybody uses FIX.
+Giving each gateway a fixed share would cut the limits of the few that do.
+
+**Cost.** A node with one gateway holds 25% fewer orders in the same heap if it also has the engine, and 59% fewer if not. Three nodes at full size hold more, because the budget no longer counts more resting orders than their gateways can have.
+A small heap lowers the FIX limits. Clients that resume on many gateways of one node wait for each other.
+
+**Limits.** A replica that restarts with a heap too small for the orders that its group already holds still fails. Waiting requests, new positions, a snapshot being loaded and the peak sizes of the FIX sessions' hash tables have
+no figure of their own, only the twelfth of the spare heap that is left.

@@ -20,5 +20,4 @@ On a new day, every resend behind a Logon skips the confirmed reports, until the
 
 ## Cost and limits
 
-After any outage of over 5 s, an upgrade included, the orders that were in flight or queued are refused instead of applied. So are those of a failover between hosts whose clocks differ by
-that much. Never wrongly accepting wins over P104 here. A restore that starts within 5 s of its backup, or with a clock that was set back as far, has only the signs of B5.
+After any outage of over 5 s, an upgrade included, the orders that were in flight or queued are refused instead of applied. Never wrongly accepting wins over P104 here. A restore that starts within 5 s of its backup, or with a clock that was set back as far, has only the signs of B5.

@@ -298,6 +298,8 @@
 
   <sbe:message name="OrderCapacity" id="249" sinceVersion="3" description="A leader's command to its own gateway or engine, from the size of its heap">
     <field name="maxOrderCount" id="1" type="int32"/>
+    <field name="fixIdPercent" id="2" type="int32" sinceVersion="4" description="Of a gateway's limits on FIX statuses, ids and waiting messages"/>
+    <field name="fixFillPercent" id="3" type="int32" sinceVersion="4" description="Of a gateway's limit on older FIX fills"/>
   </sbe:message>
 
   <sbe:message name="TokenStatus" id="250" sinceVersion="3" description="A command from a credentials file. Followers send it to their leader, and groups pass revocations on">

@@ -300,6 +300,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return deduplicator.getNextRequestId(clientId);
     }
 
+    public boolean hasFixSessions() {
+        return fixAcceptor.hasSessions();
+    }
+
     public long getClientEvictionCount() {
         return deduplicator.getEvictionCount();
     }
@@ -332,6 +336,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void limitOmittedTime(long maxOmittedNs) {
         leases.limitOmittedTime(maxOmittedNs);
+        fixAcceptor.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
@@ -349,9 +354,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case RequestBatchDecoder.TEMPLATE_ID -> dispatcher.dispatchBatch(buffer, offset, length);
-            case OrderCapacityDecoder.TEMPLATE_ID ->
-                orders.setCapacity(
-                        wrapDecoder(new OrderCapacityDecoder(), buffer, offset).maxOrderCount());
+            case OrderCapacityDecoder.TEMPLATE_ID -> {
+                OrderCapacityDecoder capacity = wrapDecoder(new OrderCapacityDecoder(), buffer, offset);
+                orders.setCapacity(capacity.maxOrderCount());
+                fixAcceptor.setRetention(capacity.fixIdPercent(), capacity.fixFillPercent());
+            }
             case TokenStatusDecoder.TEMPLATE_ID ->
                 settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.GATEWAY, writer);
             case AdmissionVerdictDecoder.TEMPLATE_ID -> shedder.onVerdict(wrapDecoder(verdict, buffer, offset));

@@ -59,6 +59,7 @@ final class OrderTable {
 
     private int capacity = MAX_ORDER_COUNT;
     private int orderCount;
+    private int fixOrderCount;
     private long lastOrderNumber;
 
     OrderTable(AccountStates accounts) {
@@ -90,15 +91,16 @@ final class OrderTable {
 
     /** A member's limit shrinks with the free slots, so that no member can leave the others without any. */
     boolean hasCapacity(GatewayMember member) {
-        return member.orderCount < MAX_ORDERS_PER_FREE_SLOT * (capacity - orderCount);
+        return member.orderCount < MAX_ORDERS_PER_FREE_SLOT * (getCapacity() - orderCount);
     }
 
     boolean hasCapacityForClose(GatewayMember member) {
-        return member.orderCount < 2 * MAX_ORDERS_PER_FREE_SLOT * (capacity - orderCount);
+        return member.orderCount < 2 * MAX_ORDERS_PER_FREE_SLOT * (getCapacity() - orderCount);
     }
 
+    /** A FIX order takes the memory of two, because its session has a record of it too. */
     int getCapacity() {
-        return capacity;
+        return Math.max(0, capacity - fixOrderCount);
     }
 
     /** Orders beyond a lowered capacity stay. */
@@ -146,6 +148,7 @@ final class OrderTable {
         freeSlots.pushInt(slot);
         account.member.orderCount--;
         orderCount--;
+        fixOrderCount -= order.orderId < 0 ? 1 : 0;
     }
 
     /** Returns the orders of {@code selectedAccounts}, oldest first, in a new list. */
@@ -311,6 +314,7 @@ final class OrderTable {
         accountOrders.addSlot(account, toSlot(order.key), order.orderId);
         account.member.orderCount++;
         orderCount++;
+        fixOrderCount += order.orderId < 0 ? 1 : 0;
     }
 
     private void linkToBucket(Order order) {

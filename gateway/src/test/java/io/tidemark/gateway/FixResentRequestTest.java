@@ -122,6 +122,25 @@ class FixResentRequestTest extends GatewayFixture {
         next.expectMessages("35=A", "35=2", expectedField, "150=0|11=queued", "150=0|11=early");
     }
 
+    /** The time between the two entries stands for the offset of the new leader's clock. */
+    @ParameterizedTest
+    @CsvSource({"1, 150=0", "6, 35=j"})
+    void newLeadersBoundOnTheOmittedTimeOverridesItsWallClock(int omittedSeconds, String expectedField) {
+        long lostSeqNum = trader.nextSeqNum++;
+        nowNs += Duration.ofSeconds(8).toNanos();
+        applyEntry(replica -> {
+            replica.limitOmittedTime(Duration.ofSeconds(omittedSeconds).toNanos());
+            replica.onLeaderChange();
+        });
+        runLedger();
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.resendOrder(lostSeqNum, "lost", next.formatTime(-1));
+        runLedger();
+
+        next.expectMessages("35=A", "35=2", expectedField);
+    }
+
     @Test
     void interruptedFirstLogonLeavesTheQueuedOrdersValid() {
         var first = new FixTestConnection(this, MEMBER, "NEW");

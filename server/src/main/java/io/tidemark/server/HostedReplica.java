@@ -32,6 +32,7 @@ import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.server.session.Capacity;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.RoleService;
 import java.io.IOException;
@@ -160,7 +161,16 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         return RoleService.open(
                 settings.createServiceContext(process.exchange(), process.opening(), environment),
                 Worker.create("event-archive", agent),
+                process.replayerCache(),
                 openDisk(config.getArchiveDirectory()));
+    }
+
+    private Capacity computeCapacity() {
+        return process.memory()
+                .computeCapacity(
+                        config.getGroup(),
+                        service.getReferenceData().getAccountCount(),
+                        service instanceof GatewayService gateway && gateway.hasFixSessions());
     }
 
     private FileDisk openDisk(Path directory) {
@@ -190,8 +200,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         Replica<?> replica = service.getReplica();
         agent.addPoller(nowNs -> replica.poll());
         if (service.getRole() != Role.LEDGER) {
-            agent.addPoller(new OrderCapacityPublisher(
-                    service, accountCount -> process.memory().getOrderCapacity(service.getRole(), accountCount)));
+            agent.addPoller(new OrderCapacityPublisher(service, this::computeCapacity));
         }
         agent.suspendWhile(replica::isApplying);
         agent.addPoller(clients);

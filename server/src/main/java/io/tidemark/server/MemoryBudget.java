@@ -1,5 +1,6 @@
 package io.tidemark.server;
 
+import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
@@ -10,13 +11,17 @@ import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.events.EventRing;
 import io.tidemark.server.loop.InputBudget;
+import io.tidemark.server.session.Capacity;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.agrona.BitUtil;
 
 /**
- * Derives from a process's heap how many bytes its connections, and how many live orders its gateways and engines may hold.
+ * Derives from a process's heap how many bytes its connections, and how many live orders and FIX records its gateways and engines may hold.
  * If the heap is too small for their full capacities, all shrink by the same factor. {@code journal/memory.md} has the measured sizes.
  */
 public final class MemoryBudget {
@@ -27,6 +32,24 @@ public final class MemoryBudget {
 
     private static final int GATEWAY_CAPACITY = 1 << 20;
     private static final int ENGINE_CAPACITY = 1 << 23;
+
+    private static final long GATEWAY_ORDER_BYTES = 192;
+    private static final long ENGINE_ORDER_BYTES = 128;
+
+    /** The index of a log takes up to 2.5 bytes for each record, and those of an idle group have 80 bytes. */
+    private static final long LOG_BYTES_PER_INDEX_BYTE = 32;
+
+    /** The part of {@link #REPLICA_BYTES} that is for the index of the default retention. */
+    private static final long DEFAULT_INDEX_BYTES = 8 * MIB;
+
+    /** The least number of copies with which old events are regenerated is one for this many gateways. */
+    private static final int GATEWAYS_PER_REPLAYER = 8;
+
+    /** At a gateway's full FIX limits: 16 MiB of statuses, 24 MiB of further ids and 4 MiB of messages behind a gap. */
+    private static final long FIX_ID_BYTES = 44 * MIB;
+
+    /** FIX messages are off the heap, where the JVM allows as much as on it. They may take this share of the old generation's size. */
+    private static final double DIRECT_SHARE = 1.0 / 2;
 
     private static final long MIN_INPUT_BYTES = 32 * MIB;
 
@@ -44,6 +67,12 @@ public final class MemoryBudget {
     private final long spareBytes;
     private final double bytesPerAccount;
     private final long inputBytes;
+    private final long directBytes;
+    private final int gatewayCount;
+    private final int replayerCount;
+
+    /** The gateways that share the memory for FIX. A gateway never loses all of its sessions. */
+    private final Set<Integer> fixGroups = ConcurrentHashMap.newKeySet();
 
     /** Refuses a {@code oldGenerationBytes} that would leave next to no capacity. */
     MemoryBudget(Topology topology, ProcessConfig process, Exchange exchange, long oldGenerationBytes) {
@@ -51,27 +80,47 @@ public final class MemoryBudget {
         List<Role> roles = process.listReplicaIds().stream()
                 .map(id -> layout.getRole(ReplicaIds.getGroup(id)))
                 .toList();
+        gatewayCount = Collections.frequency(roles, Role.GATEWAY);
+        int minReplayerCount = (gatewayCount + GATEWAYS_PER_REPLAYER - 1) / GATEWAYS_PER_REPLAYER;
+        long retentionBytes = topology.tuning().getLong(Setting.LOG_RETENTION_KIB) << 10;
+        long indexBytes = Math.max(0, retentionBytes / LOG_BYTES_PER_INDEX_BYTE - DEFAULT_INDEX_BYTES);
+        long gatewayStateBytes = estimateStateBytes(exchange, Role.GATEWAY);
+        long eventCount = BitUtil.findNextPositivePowerOfTwo(topology.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         long openingBytes = PROCESS_BYTES
                 + MIN_INPUT_BYTES
                 + PROCESS_BYTES_PER_ACCOUNT * exchange.referenceData().getAccountCount()
                 + roles.stream()
-                        .mapToLong(role -> REPLICA_BYTES + estimateOpeningBytes(topology, exchange, role))
-                        .sum();
-        fullCapacityBytes = roles.stream()
-                        .mapToLong(role -> getFullCapacity(role) * getOrderBytes(role))
+                        .mapToLong(role -> REPLICA_BYTES + indexBytes + estimateStateBytes(exchange, role))
                         .sum()
-                / ORDER_SHARE;
+                + gatewayCount * eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES)
+                + minReplayerCount * gatewayStateBytes;
+        long engineOrderCount = Collections.frequency(roles, Role.ENGINE) * getFullCapacity(Role.ENGINE);
+        if (gatewayCount == layout.gatewayCount()) {
+            // This heap then bounds all gateways, and each resting order is a live order of one.
+            engineOrderCount = Math.min(engineOrderCount, (long) gatewayCount * GATEWAY_CAPACITY);
+        }
+        long fullGatewayBytes = GATEWAY_CAPACITY * GATEWAY_ORDER_BYTES + FIX_ID_BYTES;
+        fullCapacityBytes =
+                ((gatewayCount + minReplayerCount) * fullGatewayBytes + engineOrderCount * ENGINE_ORDER_BYTES)
+                        / ORDER_SHARE;
         long requiredBytes = openingBytes + (long) (MIN_CAPACITY_FACTOR * fullCapacityBytes);
         if (oldGenerationBytes < requiredBytes) {
             throw new InvalidInputException(
                     "%s needs a heap of at least %d MiB besides the young generation, but has %d MiB; add memory or hosts, or set -Xmx"
                             .formatted(process.name(), requiredBytes / MIB + 1, oldGenerationBytes / MIB));
         }
-        spareBytes = oldGenerationBytes - openingBytes;
+        long freeBytes = oldGenerationBytes - openingBytes;
+        // Further copies take half of what the full capacities leave.
+        double replayerBytes = (gatewayStateBytes + fullGatewayBytes) / ORDER_SHARE;
+        double surplusBytes = Math.max(0, freeBytes - fullCapacityBytes);
+        replayerCount = (int) Math.min(gatewayCount, minReplayerCount + surplusBytes / 2 / replayerBytes);
+        spareBytes = freeBytes - (long) ((replayerCount - minReplayerCount) * replayerBytes);
         openingAccountCount = exchange.referenceData().getAccountCount();
         bytesPerAccount = PROCESS_BYTES_PER_ACCOUNT
-                + roles.stream().mapToDouble(this::getBytesPerAccount).sum();
-        inputBytes = MIN_INPUT_BYTES + (long) (INPUT_SHARE * spareBytes);
+                + roles.stream().mapToDouble(this::getBytesPerAccount).sum()
+                + replayerCount * getBytesPerAccount(Role.GATEWAY);
+        directBytes = (long) (DIRECT_SHARE * oldGenerationBytes);
+        inputBytes = MIN_INPUT_BYTES + (long) (INPUT_SHARE * freeBytes);
     }
 
     /** Returns the bytes that long-lived objects may occupy in this JVM. */
@@ -89,11 +138,34 @@ public final class MemoryBudget {
                 inputBytes, FileDescriptorBudget.getMaxConnectionCount(FileDescriptorBudget.readLimit()));
     }
 
-    /** Returns the live orders that one replica of {@code role} may hold once the exchange has {@code accountCount} accounts. */
-    int getOrderCapacity(Role role, int accountCount) {
-        double capacityFactor =
-                (spareBytes - bytesPerAccount * (accountCount - openingAccountCount)) / fullCapacityBytes;
-        return (int) (Math.max(0, Math.min(1, capacityFactor)) * getFullCapacity(role));
+    /** Returns how many of the gateways may hold a copy of their state at once. */
+    int getReplayerCount() {
+        return replayerCount;
+    }
+
+    /** Returns what the replica of {@code group} may hold once the exchange has {@code accountCount} accounts. Thread-safe. */
+    Capacity computeCapacity(int group, int accountCount, boolean hasFixSessions) {
+        double spareFactor = (spareBytes - bytesPerAccount * (accountCount - openingAccountCount)) / fullCapacityBytes;
+        double capacityFactor = Math.max(0, Math.min(1, spareFactor));
+        int orderCount = (int) (capacityFactor * getFullCapacity(layout.getRole(group)));
+        if (layout.getRole(group) != Role.GATEWAY) {
+            return new Capacity(orderCount, 100, 100);
+        }
+        if (hasFixSessions) {
+            fixGroups.add(group);
+        }
+        // A gateway counts itself before its first session, and the others make room within seconds of that.
+        int fixGatewayCount = fixGroups.size() + (fixGroups.contains(group) ? 0 : 1);
+        int holderCount = fixGatewayCount + Math.min(fixGatewayCount, replayerCount);
+        return new Capacity(
+                orderCount,
+                toPercent(capacityFactor * (gatewayCount + replayerCount) / holderCount),
+                toPercent(
+                        ((double) directBytes / holderCount - FixLimits.MAX_RECENT_BYTES) / FixLimits.MAX_FILL_BYTES));
+    }
+
+    private static int toPercent(double fraction) {
+        return (int) (100 * Math.max(0, Math.min(1, fraction)));
     }
 
     private double getBytesPerAccount(Role role) {
@@ -104,15 +176,12 @@ public final class MemoryBudget {
         };
     }
 
-    private long estimateOpeningBytes(Topology topology, Exchange exchange, Role role) {
+    private long estimateStateBytes(Exchange exchange, Role role) {
         long accountCount = exchange.referenceData().getAccountCount();
         long positionCount = exchange.positions().getRowCount();
-        long eventCount = BitUtil.findNextPositivePowerOfTwo(topology.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         return (long) (getBytesPerAccount(role) * accountCount)
                 + switch (role) {
-                    case GATEWAY ->
-                        256 * positionCount / layout.gatewayCount()
-                                + eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES);
+                    case GATEWAY -> 256 * positionCount / layout.gatewayCount();
                     case ENGINE -> 0;
                     case LEDGER -> 64 * positionCount / layout.shardCount();
                 };
@@ -125,9 +194,5 @@ public final class MemoryBudget {
             case ENGINE -> Math.min(ENGINE_CAPACITY, 2L * GATEWAY_CAPACITY * layout.gatewayCount());
             case LEDGER -> 0;
         };
-    }
-
-    private static long getOrderBytes(Role role) {
-        return role == Role.GATEWAY ? 192 : 128;
     }
 }

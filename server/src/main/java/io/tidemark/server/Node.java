@@ -17,6 +17,7 @@ import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.RevocationFile;
 import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.http.HttpQuotas;
 import io.tidemark.server.loop.CorePinning;
 import io.tidemark.server.loop.FairExecutor;
@@ -187,6 +188,7 @@ public final class Node implements AutoCloseable {
                 exchange,
                 opening,
                 memory,
+                new ReplayerCache<>(memory.getReplayerCount()),
                 inputBudget,
                 new HttpQuotas(inputBudget),
                 new ApiContext(resources.add(

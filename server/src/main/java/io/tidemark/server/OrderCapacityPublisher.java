@@ -1,28 +1,28 @@
 package io.tidemark.server;
 
-import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.OrderCapacityEncoder;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.loop.Poller;
+import io.tidemark.server.session.Capacity;
 import io.tidemark.server.session.RoleService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** Logs the order capacity that fits the heaps of all replicas of a group, so that they reject the same orders. */
+/** Logs the capacity that fits the memory of all replicas of a group, so that they reject and evict alike. */
 final class OrderCapacityPublisher implements Poller {
     private static final long ANNOUNCEMENT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final RoleService service;
-    private final IntUnaryOperator capacityOfAccountCount;
+    private final Supplier<Capacity> capacitySource;
     private long nextAnnouncementNs = Long.MIN_VALUE;
     private long announcedTerm = -1;
     private long publishedTerm = -1;
-    private int publishedCapacity;
+    private @Nullable Capacity publishedCapacity;
 
-    OrderCapacityPublisher(RoleService service, IntUnaryOperator capacityOfAccountCount) {
+    OrderCapacityPublisher(RoleService service, Supplier<Capacity> capacitySource) {
         this.service = service;
-        this.capacityOfAccountCount = capacityOfAccountCount;
+        this.capacitySource = capacitySource;
     }
 
     @Override
@@ -31,13 +31,11 @@ final class OrderCapacityPublisher implements Poller {
         if (nowNs >= nextAnnouncementNs || announcedTerm != replica.getTerm()) {
             nextAnnouncementNs = nowNs + ANNOUNCEMENT_INTERVAL_NS;
             announcedTerm = replica.getTerm();
-            service.getLeaderLink()
-                    .announceOrderCapacity(capacityOfAccountCount.applyAsInt(
-                            service.getReferenceData().getAccountCount()));
+            service.getLeaderLink().announceCapacity(capacitySource.get());
         }
-        int capacity = service.getLeaderLink().getGroupOrderCapacity();
-        if (replica.isLeader() && (publishedTerm != replica.getTerm() || publishedCapacity != capacity)) {
-            byte[] command = Messages.encode(new OrderCapacityEncoder(), message -> message.maxOrderCount(capacity));
+        Capacity capacity = service.getLeaderLink().getGroupCapacity();
+        if (replica.isLeader() && (publishedTerm != replica.getTerm() || !capacity.equals(publishedCapacity))) {
+            byte[] command = capacity.encodeMessage();
             if (replica.submit(new UnsafeBuffer(command), 0, command.length)) {
                 publishedTerm = replica.getTerm();
                 publishedCapacity = capacity;

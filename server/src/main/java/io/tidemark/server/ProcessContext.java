@@ -1,11 +1,14 @@
 package io.tidemark.server;
 
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.gateway.Gateway;
 import io.tidemark.margin.Exchange;
+import io.tidemark.replication.LogReplayer;
 import io.tidemark.server.api.ApiContext;
 import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.RevocationFile;
+import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.http.HttpQuotas;
 import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.InputBudget;
@@ -28,6 +31,7 @@ record ProcessContext(
         Exchange exchange,
         OpeningAllocation opening,
         MemoryBudget memory,
+        ReplayerCache<LogReplayer<Gateway>> replayerCache,
         InputBudget inputBudget,
         HttpQuotas httpQuotas,
         ApiContext apiContext,

@@ -74,6 +74,10 @@ public final class FixAcceptor {
         waitingMessageBudget = WAITING_MESSAGES_PER_ENTRY;
     }
 
+    public void limitOmittedTime(long maxOmittedNs) {
+        outages.limitOmittedTime(maxOmittedNs);
+    }
+
     public void onLeaderChange() {
         outages.onLeaderChange();
         lifecycle.onLeaderChange();
@@ -151,6 +155,15 @@ public final class FixAcceptor {
         if (!memberSessions.isEmpty()) {
             eventRouter.routeEvent(memberSessions, Messages.wrapDecoder(event, buffer, offset));
         }
+    }
+
+    public boolean hasSessions() {
+        return !sessions.isEmpty();
+    }
+
+    /** Sets the percentages of the full limits on ids and on older fills, and evicts what exceeds them. */
+    public void setRetention(int idPercent, int fillPercent) {
+        sessions.setRetention(idPercent, fillPercent);
     }
 
     public void onDayClosed() {

@@ -29,9 +29,9 @@ public final class FixLimits {
     // Of all sessions of a gateway together.
     static final int MAX_SESSION_COUNT = 1 << 10;
     static final int MAX_REPLACED_SESSION_COUNT = 1 << 10;
-    static final int MAX_RECENT_BYTES = 16 << 20;
+    public static final int MAX_RECENT_BYTES = 16 << 20;
     static final int MAX_CONFIRMED_FILL_BYTES = 16 << 20;
-    static final int MAX_FILL_BYTES = 64 << 20;
+    public static final int MAX_FILL_BYTES = 64 << 20;
     static final int MAX_RETIRED_ID_COUNT = 1 << 15;
     static final int MAX_FILLED_ID_COUNT = 1 << 15;
     static final int MAX_ARCHIVED_ID_COUNT = 1 << 19;

@@ -18,6 +18,10 @@ final class ObjectPool<T> {
         return unusedInstances.isEmpty() ? factory.get() : unusedInstances.pop();
     }
 
+    void clearInstances() {
+        unusedInstances.clear();
+    }
+
     void release(T instance) {
         unusedInstances.push(instance);
     }

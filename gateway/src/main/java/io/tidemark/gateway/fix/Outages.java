@@ -27,6 +27,13 @@ final class Outages {
         entryTimeUs = wallTimeUs;
     }
 
+    /** A leader that bounds the period has run since before it, and needs no wall clock, which may differ from its predecessor's. */
+    void limitOmittedTime(long maxOmittedNs) {
+        if (TimeUnit.NANOSECONDS.toMicros(maxOmittedNs) <= MIN_DURATION_US) {
+            previousEntryTimeUs = FixSession.NO_TIME;
+        }
+    }
+
     void onLeaderChange() {
         if (previousEntryTimeUs != FixSession.NO_TIME
                 && Math.abs(entryTimeUs - previousEntryTimeUs) > MIN_DURATION_US) {

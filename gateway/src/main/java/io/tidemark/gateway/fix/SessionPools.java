@@ -8,4 +8,10 @@ final class SessionPools {
     final ObjectPool<MessageQueue.Chunk> chunks = new ObjectPool<>(MessageQueue.Chunk::new);
     final ObjectPool<FixOrder> orders = new ObjectPool<>(FixOrder::new);
     final ObjectPool<ClOrdId> ids = new ObjectPool<>(ClOrdId::new);
+
+    void clearPools() {
+        chunks.clearInstances();
+        orders.clearInstances();
+        ids.clearInstances();
+    }
 }

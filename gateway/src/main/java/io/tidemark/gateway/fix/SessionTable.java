@@ -23,6 +23,8 @@ final class SessionTable {
     /** One eviction takes this fraction of what a session retains. */
     private static final int EVICTION_DIVISOR = 256;
 
+    private static final int MIN_RETENTION_PERCENT = 1;
+
     // Beyond the first limit on a gateway, a client whose unconfirmed messages exceed the second gets a TestRequest at
     // once.
     private static final int CONFIRMATION_THRESHOLD_BYTES = FixLimits.MAX_RECENT_BYTES / 4;
@@ -46,6 +48,10 @@ final class SessionTable {
     private final ObjIntConsumer<FixSession> retiredIdEviction = this::evictRetiredIds;
     private final ObjIntConsumer<FixSession> filledIdEviction = this::evictFilledIds;
     private long lastClientId;
+
+    // Of the limits in FixLimits, as far as the replicas' memory allows.
+    private int idPercent = 100;
+    private int fillPercent = 100;
 
     boolean isEmpty() {
         return sessionsByMember.isEmpty();
@@ -145,25 +151,36 @@ final class SessionTable {
                 SessionTable::countConfirmedFillBytes,
                 SessionTable::evictOlderFillBytes);
         evictConfirmedFirst(
-                FixLimits.MAX_FILL_BYTES,
+                scaleLimit(FixLimits.MAX_FILL_BYTES, fillPercent),
                 session -> session.store.countOlderFillBytes(session.store.getNextSeqNum()),
                 SessionTable::countConfirmedFillBytes,
                 SessionTable::evictOlderFillBytes);
         evictExcess(
                 sessions,
-                FixLimits.MAX_RETIRED_ID_COUNT,
+                scaleLimit(FixLimits.MAX_RETIRED_ID_COUNT, idPercent),
                 session -> session.orders.getRetiredIdCount(),
                 retiredIdEviction);
         evictExcess(
                 sessions,
-                FixLimits.MAX_FILLED_ID_COUNT,
+                scaleLimit(FixLimits.MAX_FILLED_ID_COUNT, idPercent),
                 session -> session.orders.getFilledIdCount(),
                 filledIdEviction);
         evictExcess(
                 historyOwners,
-                FixLimits.MAX_ARCHIVED_ID_COUNT,
+                scaleLimit(FixLimits.MAX_ARCHIVED_ID_COUNT, idPercent),
                 session -> session.history.getEntryCount(),
                 (session, count) -> session.history.evictEntries());
+    }
+
+    void setRetention(int newIdPercent, int newFillPercent) {
+        boolean isLower = newIdPercent < idPercent || newFillPercent < fillPercent;
+        idPercent = newIdPercent;
+        fillPercent = newFillPercent;
+        if (isLower) {
+            enforceRetention();
+            enforceOutOfOrderLimit();
+            pools.clearPools();
+        }
     }
 
     void startNextDay() {
@@ -181,7 +198,7 @@ final class SessionTable {
     void enforceOutOfOrderLimit() {
         evictExcess(
                 sessions,
-                FixLimits.MAX_OUT_OF_ORDER_BYTES,
+                scaleLimit(FixLimits.MAX_OUT_OF_ORDER_BYTES, idPercent),
                 session -> session.inbound.getWaitingByteCount(),
                 (session, count) -> session.inbound.dropWaitingBytes(count));
     }
@@ -196,6 +213,8 @@ final class SessionTable {
             output.writeInt(entry.getKey());
             output.writeLong(entry.getValue());
         });
+        output.writeInt(idPercent);
+        output.writeInt(fillPercent);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -216,7 +235,13 @@ final class SessionTable {
         });
         if (Snapshots.getVersion(input) >= 4) {
             Snapshots.readEach(input, () -> resendCutoffTimesUs.put(input.readInt(), input.readLong()));
+            idPercent = input.readInt();
+            fillPercent = input.readInt();
         }
+    }
+
+    private static int scaleLimit(int limit, int percent) {
+        return (int) ((long) limit * Math.max(MIN_RETENTION_PERCENT, percent) / 100);
     }
 
     private void evictRecentBytes(FixSession session, int byteCount) {

@@ -59,6 +59,9 @@ class SessionTableTest {
         busy.delivery.confirmMessages(100_000);
         table.enforceRetention();
         assertThat(busy.store.countOlderFillBytes(100_000)).isLessThanOrEqualTo(FixLimits.MAX_CONFIRMED_FILL_BYTES);
+
+        table.setRetention(100, /* newFillPercent= */ 10);
+        assertThat(busy.store.countOlderFillBytes(100_000)).isBetween(1, FixLimits.MAX_FILL_BYTES / 10);
     }
 
     private boolean tryLogOn(int member) {

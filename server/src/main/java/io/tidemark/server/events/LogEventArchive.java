@@ -26,9 +26,10 @@ public final class LogEventArchive implements EventArchive {
     private final int groupCount;
     private final BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory;
     private final Function<GatewayListener, PredecessorFactory> predecessors;
+    private final ReplayerCache<LogReplayer<Gateway>> cache;
     private final ThrottledLog log = new ThrottledLog(LogEventArchive.class, System::nanoTime);
 
-    /** Stands where the previous chunk ended, which is where its client continues. */
+    /** Stands where the previous chunk ended, which is where its client continues. Between chunks only the cache has it. */
     private @Nullable LogReplayer<Gateway> replayer;
 
     private GatewayListener eventSink = (position, member, buffer, offset, length) -> {};
@@ -37,7 +38,9 @@ public final class LogEventArchive implements EventArchive {
             Disk disk,
             int groupCount,
             BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory,
-            Function<GatewayListener, PredecessorFactory> predecessors) {
+            Function<GatewayListener, PredecessorFactory> predecessors,
+            ReplayerCache<LogReplayer<Gateway>> cache) {
+        this.cache = cache;
         this.predecessors = predecessors;
         this.disk = disk;
         this.groupCount = groupCount;
@@ -49,21 +52,24 @@ public final class LogEventArchive implements EventArchive {
         GatewayListener idleSink = eventSink;
         var collector = new EventCollector(position, memberFilter);
         eventSink = collector;
+        replayer = cache.acquireReplayer(this);
         try {
             return replayChunk(collector, maxByteCount);
         } catch (IOException e) {
             // Expected when the log is trimmed under the replayer. The retry then starts from a later snapshot.
             log.logWarning("cannot regenerate the events from position {}: {}", position, e.getMessage());
-            releaseCache();
+            replayer = null;
             return new EventChunk(List.of(), position, /* isGap= */ false);
         } finally {
             eventSink = idleSink;
+            cache.releaseReplayer(this, replayer);
+            replayer = null;
         }
     }
 
     @Override
     public void releaseCache() {
-        replayer = null;
+        cache.removeReplayer(this);
     }
 
     private EventChunk replayChunk(EventCollector collector, int maxByteCount) throws IOException {
@@ -87,7 +93,7 @@ public final class LogEventArchive implements EventArchive {
 
     private LogReplayer<Gateway> getOrOpenReplayer(long position) throws IOException {
         if (replayer == null || replayer.getStateMachine().getEventPosition() > position) {
-            releaseCache();
+            replayer = null;
             replayer = openAtNearestSnapshot(position);
         }
         return replayer;
@@ -98,8 +104,8 @@ public final class LogEventArchive implements EventArchive {
         List<Long> snapshotIndexes = CommittedLogReader.listSnapshotIndexes(disk);
         for (int i = snapshotIndexes.size() - 1; i >= 0; i--) {
             try {
-                LogReplayer<Gateway> candidate = openReplayer(snapshotIndexes.get(i));
-                if (candidate.getStateMachine().getEventPosition() <= position) {
+                LogReplayer<Gateway> candidate = openReplayerUpTo(snapshotIndexes.get(i), position);
+                if (candidate != null) {
                     return candidate;
                 }
             } catch (IOException e) {
@@ -107,6 +113,12 @@ public final class LogEventArchive implements EventArchive {
             }
         }
         return openReplayer(0);
+    }
+
+    /** A method of its own, so that no variable holds a rejected copy while the next one is loaded. */
+    private @Nullable LogReplayer<Gateway> openReplayerUpTo(long minSnapshotIndex, long position) throws IOException {
+        LogReplayer<Gateway> candidate = openReplayer(minSnapshotIndex);
+        return candidate.getStateMachine().getEventPosition() <= position ? candidate : null;
     }
 
     private LogReplayer<Gateway> openReplayer(long minSnapshotIndex) throws IOException {

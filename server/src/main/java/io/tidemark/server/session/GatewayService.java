@@ -13,6 +13,7 @@ import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.LogReplayer;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
@@ -20,6 +21,7 @@ import io.tidemark.server.config.Setting;
 import io.tidemark.server.events.EventRing;
 import io.tidemark.server.events.EventStream;
 import io.tidemark.server.events.LogEventArchive;
+import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Worker;
 import java.util.Iterator;
@@ -48,7 +50,7 @@ public final class GatewayService extends RoleService {
     /** The latest connect or disconnect for which the log had no room, by client id or negated FIX connection id. */
     private final Map<Long, byte[]> deferredCommands = new LinkedHashMap<>();
 
-    GatewayService(ServiceContext context, Worker archiveWorker) {
+    GatewayService(ServiceContext context, Worker archiveWorker, ReplayerCache<LogReplayer<Gateway>> replayers) {
         super(context);
         clock = context.environment().clock();
         wallClock = context.environment().wallClock();
@@ -64,7 +66,7 @@ public final class GatewayService extends RoleService {
         Function<GatewayListener, PredecessorFactory> predecessors =
                 listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
         var archive = new LogEventArchive(
-                context.environment().disk(), context.layout().getGroupCount(), factory, predecessors);
+                context.environment().disk(), context.layout().getGroupCount(), factory, predecessors, replayers);
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
         eventStream = new EventStream(ring, archive, archiveWorker, replica::requestHistoryRepair);
@@ -109,6 +111,10 @@ public final class GatewayService extends RoleService {
 
     public LatencyHistogram getAcceptLatency() {
         return acceptLatency;
+    }
+
+    public boolean hasFixSessions() {
+        return getGateway().hasFixSessions();
     }
 
     public long getNowNs() {

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.OrderCapacityDecoder;
-import io.tidemark.protocol.wire.OrderCapacityEncoder;
 import io.tidemark.protocol.wire.ReadIndexRequestDecoder;
 import io.tidemark.protocol.wire.ReadIndexRequestEncoder;
 import io.tidemark.protocol.wire.ReadIndexResponseDecoder;
@@ -62,7 +61,8 @@ public final class LeaderLink implements ReplicaExtension {
     private long nextRequestId;
 
     private long lastRequestNs;
-    private final int[] capacitiesByReplica = new int[ReplicaIds.REPLICA_COUNT];
+    private final Capacity[] capacitiesByReplica = new Capacity[ReplicaIds.REPLICA_COUNT];
+    private Capacity groupCapacity = Capacity.UNLIMITED;
 
     LeaderLink(Replica<?> replica, ServiceContext context) {
         this.replica = replica;
@@ -70,7 +70,7 @@ public final class LeaderLink implements ReplicaExtension {
         ownId = context.replicaConfig().node();
         network = context.environment().network();
         clock = context.environment().clock();
-        Arrays.fill(capacitiesByReplica, Integer.MAX_VALUE);
+        Arrays.fill(capacitiesByReplica, Capacity.UNLIMITED);
         nextRequestId = clock.nanoTime();
         lastRequestNs = clock.nanoTime() - RETRY_INTERVAL_NS;
     }
@@ -93,9 +93,9 @@ public final class LeaderLink implements ReplicaExtension {
     }
 
     /** Tells both peers, so that either knows it as a later leader, also while this replica is down. */
-    public void announceOrderCapacity(int maxOrderCount) {
-        capacitiesByReplica[ReplicaIds.getReplica(ownId)] = maxOrderCount;
-        byte[] message = Messages.encode(new OrderCapacityEncoder(), capacity -> capacity.maxOrderCount(maxOrderCount));
+    public void announceCapacity(Capacity capacity) {
+        setCapacity(ownId, capacity);
+        byte[] message = capacity.encodeMessage();
         for (int peer = 0; peer < ReplicaIds.REPLICA_COUNT; peer++) {
             if (ReplicaIds.getNode(group, peer) != ownId) {
                 sendMessage(ReplicaIds.getNode(group, peer), message);
@@ -104,12 +104,13 @@ public final class LeaderLink implements ReplicaExtension {
     }
 
     /** Returns the smallest capacity that a replica of the group has last announced. */
-    public int getGroupOrderCapacity() {
-        int minCapacity = Integer.MAX_VALUE;
-        for (int capacity : capacitiesByReplica) {
-            minCapacity = Math.min(minCapacity, capacity);
-        }
-        return minCapacity;
+    public Capacity getGroupCapacity() {
+        return groupCapacity;
+    }
+
+    private void setCapacity(int node, Capacity capacity) {
+        capacitiesByReplica[ReplicaIds.getReplica(node)] = capacity;
+        groupCapacity = Arrays.stream(capacitiesByReplica).reduce(Capacity.UNLIMITED, Capacity::computeMinimum);
     }
 
     @Override
@@ -153,9 +154,8 @@ public final class LeaderLink implements ReplicaExtension {
                 onReadIndex(response.requestId(), response.readIndex());
             }
             case OrderCapacityDecoder.TEMPLATE_ID ->
-                capacitiesByReplica[ReplicaIds.getReplica(node)] = Messages.wrapDecoder(
-                                new OrderCapacityDecoder(), buffer, offset)
-                        .maxOrderCount();
+                setCapacity(
+                        node, Capacity.decodeMessage(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)));
             case TokenStatusDecoder.TEMPLATE_ID -> replica.submit(buffer, offset, length);
             default -> {
                 return false;

@@ -2,6 +2,7 @@ package io.tidemark.server.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.gateway.Gateway;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
@@ -9,11 +10,13 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.LogReplayer;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaExtension;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.config.Tuning;
+import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.Worker;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,9 +42,13 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     }
 
     /** Opens the replica. A gateway regenerates old events on {@code archiveWorker}, and a shard keeps its archive on {@code archiveDisk}. */
-    public static RoleService open(ServiceContext context, Worker archiveWorker, Disk archiveDisk) {
+    public static RoleService open(
+            ServiceContext context,
+            Worker archiveWorker,
+            ReplayerCache<LogReplayer<Gateway>> replayers,
+            Disk archiveDisk) {
         RoleService service = switch (context.layout().getRole(context.getGroup())) {
-            case GATEWAY -> new GatewayService(context, archiveWorker);
+            case GATEWAY -> new GatewayService(context, archiveWorker, replayers);
             case ENGINE -> new EngineService(context);
             case LEDGER -> new LedgerService(context, archiveDisk);
         };

@@ -30,6 +30,7 @@ import io.tidemark.server.config.Tuning;
 import io.tidemark.server.config.UserCredentials;
 import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
@@ -198,6 +199,7 @@ public final class SimulatedServers {
                 settings.createServiceContext(
                         EXCHANGE, NodeSettings.createOpeningAllocation(topology, EXCHANGE), environment),
                 worker,
+                new ReplayerCache<>(1),
                 environment.disk());
         var authenticator = new Authenticator(NodeCredentials.generate(credentials), TokenEdits.NONE, service);
         servers.put(

@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ final class Segment {
 
     private final long sequence;
     private final long preparedSize;
-    private final IntArrayList recordEnds = new IntArrayList();
+    private final RecordEnds recordEnds = new RecordEnds();
     private long firstIndex;
     private long previousTerm;
     private long startPosition;
@@ -114,7 +113,7 @@ final class Segment {
     }
 
     void addRecord(int recordLength) {
-        recordEnds.addInt(Math.toIntExact(getEndPosition() - startPosition + recordLength));
+        recordEnds.addOffset(Math.toIntExact(getEndPosition() - startPosition + recordLength));
     }
 
     boolean hasSpace(int recordLength) {
@@ -123,7 +122,9 @@ final class Segment {
 
     /** Returns the position at which the record {@code index} starts, which is where its predecessor ends. */
     long getPosition(long index) {
-        return index == firstIndex ? startPosition : startPosition + recordEnds.getInt((int) (index - firstIndex - 1));
+        return index == firstIndex
+                ? startPosition
+                : startPosition + recordEnds.getOffset((int) (index - firstIndex - 1));
     }
 
     long getEndPosition() {
@@ -152,7 +153,7 @@ final class Segment {
 
     /** Returns the index of the last added record, which a later segment may have superseded. */
     long getLastIndex() {
-        return firstIndex + recordEnds.size() - 1;
+        return firstIndex + recordEnds.getRecordCount() - 1;
     }
 
     /** Returns the term of the entry before the first one. */
