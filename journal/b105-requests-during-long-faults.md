@@ -14,7 +14,7 @@
 
 1. A gateway reports an unresponsive engine to the shards (`EngineStatus`). What is withheld for fills of that engine then counts as frozen, so a request that needs it gets `insufficient_funds` at once.
    That is the response that the account's events imply, and the one that an unconfirmed cancel already causes.
-2. The reserve counts such an opening order at a bound that holds for any positions (`FencedHedges`), until the fenced orders have ended.
+2. The reserve counts such an opening order at a bound that holds after any fills of the fenced orders (`FencedHedges`), until the fenced orders have ended.
 3. Shard 0 relays those cancels and their confirmations (`CancelRelay`). The engine remembers a cancel whose order is still in the channel (`EarlyCancels`). The revocation of an exemption still awaits the link.
 
 **Two promises conflict** in the first case: an order that fits passes, and nothing is wrongly accepted. The second wins, so the withheld margin stays unusable during the partition, although `available` includes it.

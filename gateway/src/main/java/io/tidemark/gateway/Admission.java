@@ -8,6 +8,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides new orders and replaces. The checks stand in the order in which their reasons take precedence.
@@ -170,6 +171,7 @@ final class Admission {
     /** {@code denial} is {@code NONE} unless the request's claim has already failed. */
     private Reason evaluateRequest(Request request, AccountState account, Reason denial) {
         request.lotLoss = 0;
+        request.unfrozenLotLoss = 0;
         request.addedReserve = 0;
         request.wasCreditUnavailable = false;
         request.isReserveEstimated = false;
@@ -210,7 +212,8 @@ final class Admission {
         int lots = (int) request.quantity;
         request.freezePrice = Messages.NO_PRICE;
         long price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
-        long excess = computeClosingLoss(account, request.contract, request.isBuy, lots, /* ownLots= */ 0, price);
+        long excess = computeClosingLoss(
+                request, account, request.contract, request.isBuy, lots, /* replaced= */ null, price);
         request.lotLoss = request.price == Messages.NO_PRICE ? 0 : excess;
         long lossCents = MarginMath.multiplySaturated(lots, request.lotLoss);
         Reason outcome = fundClose(request, account, request.contract, request.isBuy, lots, lossCents, denial);
@@ -229,11 +232,25 @@ final class Admission {
         return outcome;
     }
 
+    /** Sets the request's unfrozen loss, and returns the loss that each lot must freeze. */
     private long computeClosingLoss(
-            AccountState account, int contract, boolean isBuy, int lots, int ownLots, long price) {
-        return reserves.getExits().isExempt(account.member)
-                ? 0
-                : reserves.computeSecuredLoss(account, contract, /* isLong= */ !isBuy, lots, ownLots, price);
+            Request request,
+            AccountState account,
+            int contract,
+            boolean isBuy,
+            int lots,
+            @Nullable Order replaced,
+            long price) {
+        long excess = contracts.getCloseCalculator().computeExcessLoss(contract, /* isLong= */ !isBuy, price);
+        if (excess == 0 || reserves.getExits().isExempt(account.member)) {
+            request.unfrozenLotLoss =
+                    excess == 0 ? 0 : reserves.computeMaxUnfrozenLoss(contract, !isBuy, price, /* lotFreeze= */ 0);
+            return 0;
+        }
+        request.unfrozenLotLoss = replaced == null
+                ? reserves.computeUnfrozenLoss(account, contract, /* isLong= */ !isBuy, lots, price)
+                : reserves.computeUnfrozenLoss(replaced, lots, price);
+        return excess - request.unfrozenLotLoss;
     }
 
     /** Takes {@code lossCents}, and what {@code extraLots} more closing lots can add to the account's requirement. */
@@ -297,23 +314,15 @@ final class Admission {
         }
     }
 
-    /** Takes {@code cents}, and what {@code lots} add to the close reserve if they {@code canExceedMargin}. */
+    /** Takes {@code cents}, and what {@code lots} add to the close reserve. */
     private Reason fundOpeningLots(
-            Request request,
-            AccountState account,
-            int contract,
-            boolean isBuy,
-            int lots,
-            long cents,
-            boolean canExceedMargin,
-            Reason denial) {
+            Request request, AccountState account, int contract, boolean isBuy, int lots, long cents, Reason denial) {
         if (denial != Reason.NONE) {
             return denial;
         }
-        long increase = 0;
-        if (canExceedMargin && lots > 0) {
-            increase = computeAddedReserve(request, account, contract, /* isLong= */ isBuy, lots, cents, denial);
-        }
+        long increase = lots == 0 || !contracts.getCloseCalculator().canExceedLotMargin(contract)
+                ? 0
+                : computeAddedReserve(request, account, contract, /* isLong= */ isBuy, lots, cents, denial);
         Reason outcome =
                 credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, lots, cents + increase);
         if (outcome == Reason.NONE) {
@@ -382,15 +391,7 @@ final class Admission {
         }
         Contract contract = contracts.getContract(request.contract);
         int lots = (int) request.quantity;
-        Reason outcome = fundOpeningLots(
-                request,
-                account,
-                request.contract,
-                request.isBuy,
-                lots,
-                cents,
-                contracts.getCloseCalculator().canExceedLotMargin(request.contract),
-                denial);
+        Reason outcome = fundOpeningLots(request, account, request.contract, request.isBuy, lots, cents, denial);
         long price = request.price == Messages.NO_PRICE
                 ? contracts.computeProtectionPrice(request.contract, request.isBuy, request.price, lotMargin)
                 : request.price;
@@ -489,7 +490,7 @@ final class Admission {
         }
         int openLots = (int) request.quantity - order.filledQuantity;
         request.lotLoss =
-                computeClosingLoss(account, order.contract, order.isBuy, openLots, order.heldLots, request.price);
+                computeClosingLoss(request, account, order.contract, order.isBuy, openLots, order, request.price);
         long extraCents = exposure.computeCentsWith((int) request.quantity, request.lotLoss) - order.frozen;
         // A close's loss per lot depends on its quantity, so that of the latest version holds for no larger one.
         if (!exposure.exceedsLatestQuantity(request.quantity)
@@ -524,8 +525,7 @@ final class Admission {
             return Reason.ENGINE_UNAVAILABLE;
         }
         Contract contract = contracts.getContract(order.contract);
-        Reason outcome = fundOpeningLots(
-                request, account, order.contract, order.isBuy, extraLots, extraCents, order.canExceedMargin, denial);
+        Reason outcome = fundOpeningLots(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
         if (outcome == Reason.NONE) {
             order.gatewayLots += request.hasLots ? extraLots : 0;
             lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);
@@ -546,6 +546,7 @@ final class Admission {
             lifecycle.amendOrder(request, account, order, lotMargin, 0, extraCents);
         } else {
             request.freezePrice = exposure.getLatestFreezePrice();
+            request.unfrozenLotLoss = exposure.getLatestUnfrozenLotLoss();
             lifecycle.amendOrder(request, account, order, exposure.getLatestLotMargin(), 0, 0);
         }
     }

@@ -2,7 +2,9 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.StepPacer;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.UnfrozenLosses;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
@@ -13,18 +15,20 @@ import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cancels closes until an account's close reserve fits a cap. Opening orders that the reserve counts are closes here. It visits them from the oldest, and keeps each that fits together with
+ * Cancels closes until an account's close reserve fits a cap. Opening orders are closes here. It visits them from the oldest, and keeps each that fits together with
  * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several steps.
  */
 final class CloseCancels {
+    /** Each visit may take a search of the portfolio. */
+    private static final int MAX_VISITS_PER_ENTRY = 64;
+
     private static final class Review {
         final AccountState account;
 
         /** The keys of the closes that are not visited yet, ascending. */
         final Queue<Long> keys = new ArrayDeque<>();
 
-        PositionStore keptLots = new PositionStore();
-        PositionStore keptOpeningLots = new PositionStore();
+        LiveOrders keptOrders = LiveOrders.createEmpty();
         long maxCents;
         Reason reason = Reason.NONE;
 
@@ -37,7 +41,6 @@ final class CloseCancels {
     }
 
     private final Contracts contracts;
-    private final Positions positions;
     private final OrderTable orders;
     private final Holder holder;
     private final FencedHedges fencedHedges;
@@ -49,14 +52,12 @@ final class CloseCancels {
 
     CloseCancels(
             Contracts contracts,
-            Positions positions,
             OrderTable orders,
             Holder holder,
             FencedHedges fencedHedges,
             StepPacer pacer,
             EngineChannels engines) {
         this.contracts = contracts;
-        this.positions = positions;
         this.orders = orders;
         this.holder = holder;
         this.fencedHedges = fencedHedges;
@@ -77,7 +78,7 @@ final class CloseCancels {
         review.maxCents = maxCents;
         review.reason = reason;
         startReview(review);
-        if (pacer.trySpend(review.keys.size(), account.orderCount)) {
+        if (review.keys.size() <= MAX_VISITS_PER_ENTRY && pacer.trySpend(review.keys.size(), account.orderCount)) {
             review.keys.forEach(key -> visitClose(review, key));
         } else {
             reviews.add(review);
@@ -91,7 +92,9 @@ final class CloseCancels {
     /** Uses half of a step, so that other large operations go on. */
     void runStep() {
         Review review = reviews.remove();
-        for (int count = (pacer.getStepSize() + 1) / 2; count > 0 && !review.keys.isEmpty(); count--) {
+        for (int count = Math.min((pacer.getStepSize() + 1) / 2, MAX_VISITS_PER_ENTRY);
+                count > 0 && !review.keys.isEmpty();
+                count--) {
             Order order = visitClose(review, review.keys.remove());
             if (order != null) {
                 pacer.spendOrder(contracts.getEngineGroup(order.contract));
@@ -109,8 +112,9 @@ final class CloseCancels {
         Snapshots.writeEach(output, reviews, review -> {
             output.writeInt(review.account.index);
             Snapshots.writeEach(output, review.keys, output::writeLong);
-            review.keptLots.writeTo(output);
-            review.keptOpeningLots.writeTo(output);
+            review.keptOrders.closing().writeTo(output);
+            review.keptOrders.opening().writeTo(output);
+            review.keptOrders.losses().writeAccount(review.account.index, output);
             output.writeLong(review.maxCents);
             output.writeShort(review.reason.value());
             output.writeBoolean(review.isRepeatDue);
@@ -122,8 +126,9 @@ final class CloseCancels {
             Snapshots.readEach(input, () -> {
                 var review = new Review(accounts.getAccount(input.readInt()));
                 Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
-                review.keptLots = PositionStore.readFrom(input);
-                review.keptOpeningLots = PositionStore.readFrom(input);
+                review.keptOrders = new LiveOrders(
+                        PositionStore.readFrom(input), PositionStore.readFrom(input), new UnfrozenLosses());
+                review.keptOrders.losses().readAccount(review.account.index, input);
                 review.maxCents = input.readLong();
                 review.reason = Reason.get(input.readShort());
                 review.isRepeatDue = input.readBoolean();
@@ -134,8 +139,7 @@ final class CloseCancels {
 
     private void startReview(Review review) {
         review.isRepeatDue = false;
-        review.keptLots = new PositionStore();
-        review.keptOpeningLots = new PositionStore();
+        review.keptOrders = LiveOrders.createEmpty();
         orders.streamOrders(review.account)
                 .filter(order -> order.isCountedByReserve() && order.epoch == holder.getEpoch())
                 .mapToLong(order -> order.key)
@@ -150,10 +154,7 @@ final class CloseCancels {
             return null;
         }
         addKeptLots(review, order, 1);
-        long cents = contracts
-                .getCloseCalculator()
-                .computeIncrease(positions.getHeldLots(), review.keptLots, review.keptOpeningLots, order.account);
-        if (cents + fencedHedges.sumOpeningBounds(review.account, review.keptOpeningLots) > review.maxCents) {
+        if (fencedHedges.computeNeed(review.account, review.keptOrders) > review.maxCents) {
             addKeptLots(review, order, -1);
             engines.requestRemoval(order, review.reason);
         }
@@ -161,9 +162,14 @@ final class CloseCancels {
     }
 
     private static void addKeptLots(Review review, Order order, long sign) {
-        long closingLots = order.isOpening ? 0 : order.heldLots;
-        review.keptLots.addLots(order.account, order.contract, /* longSide= */ !order.isBuy, sign * closingLots);
-        review.keptOpeningLots.addLots(
-                order.account, order.contract, /* longSide= */ order.isBuy, sign * order.reservedOpeningLots);
+        order.addLotsTo(review.keptOrders, sign);
+        review.keptOrders
+                .losses()
+                .addLots(
+                        order.account,
+                        order.contract,
+                        /* isLong= */ !order.isBuy,
+                        order.reservedLotLoss,
+                        sign * order.reservedLossLots);
     }
 }

@@ -5,6 +5,9 @@ import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
 import io.tidemark.margin.CloseCalculator;
+import io.tidemark.margin.LiveOrders;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
@@ -18,8 +21,8 @@ import java.util.List;
 
 /**
  * Keeps each account's <em>close reserve</em>: the funds for the largest increase of its requirement that its live closes can
- * cause. The reserve belongs to the account, because closes of opposite legs share it. An opening order can undo a hedge too, so the
- * reserve also counts what its lots {@linkplain Order#canExceedMargin can add beyond their margin}.
+ * cause, with the losses that they have not frozen. The reserve belongs to the account, because closes of opposite legs share it. An opening
+ * order can undo a hedge too, so the reserve also counts what its lots can add beyond their margin.
  *
  * <p>A fill that lowers the requirement can raise the need by as much, as when it opens a hedge of a position that has a resting close.
  * The shard withholds that margin until it has the {@link FillAcks acknowledgement}, and then grants what the slice lacked. Any other
@@ -94,24 +97,33 @@ final class CloseReserves {
         if (account.isReserveEstimated) {
             releaseExcess(account);
         }
-        long fencedBound = isOpening ? fencedHedges.computeOpeningBound(account, contract, lots) : 0;
-        if (!account.holdsBothSides()) {
-            return fencedBound;
-        }
-        searches.recordSearch(account);
-        if (!isOpening
-                && positions.getOpeningLots().getEntryCount(account.index) == 0
-                && !calculator.isHedged(held, account.index, contract)) {
-            return 0;
+        if (!hasFencedHedge(account)) {
+            if (!account.holdsBothSides()) {
+                return 0;
+            }
+            searches.recordSearch(account);
+            if (!calculator.canAddIncrease(
+                    held, positions.getLiveOrders(), account.index, contract, isLong, isOpening, lots)) {
+                return 0;
+            }
         }
         PositionStore closing = positions.getClosingLots();
         long liveNeed = computeNeed(account);
-        long need = computeNeedWith(account, contract, isLong, isOpening, lots) + fencedBound;
+        long need = computeNeedWith(account, contract, isLong, isOpening, lots);
         long fundedCents = account.closeReserve + account.requestedReserve - account.revokedReserve;
         boolean fundsDeficit = liveNeed > fundedCents
                 && !exits.tryKeepCloses(account, liveNeed - fundedCents)
                 && (isOpening || calculator.computeRelease(held, closing, account.index, contract, isLong, lots) < 0);
         return Math.max(0, need - (fundsDeficit ? fundedCents : liveNeed));
+    }
+
+    /** Returns false if the reserve is the same without the account's opening orders. */
+    boolean mayFundOpeningOrders(AccountState account) {
+        PositionStore held = positions.getHeldLots();
+        LiveOrders orders = positions.getLiveOrders();
+        return orders.opening().getEntryCount(account.index) > 0
+                && (CloseCalculator.isLargePortfolio(held, account.index)
+                        || contracts.getCloseCalculator().sumOpeningExcess(held, orders, account.index) > 0);
     }
 
     /** Returns whether the next change of the reserve may do without a search. An estimate starts only from a funded reserve. */
@@ -198,15 +210,65 @@ final class CloseReserves {
         }
     }
 
-    /** Returns the loss that a close of {@code lots} secures for each. A replaced order has {@code ownLots} reserved. */
+    /** Returns the unfrozen loss of each lot of a new close. It adds nothing to the need of the reserve. */
+    long computeUnfrozenLoss(AccountState account, int contract, boolean isLong, int lots, long price) {
+        return contracts
+                .getCloseCalculator()
+                .computeUnfrozenLoss(
+                        positions.getHeldLots(),
+                        positions.getLiveOrders(),
+                        account.index,
+                        contract,
+                        isLong,
+                        lots,
+                        price);
+    }
+
+    /** Returns the unfrozen loss of each of the open {@code lots} of a further version. It adds nothing to the need of the reserve. */
+    long computeUnfrozenLoss(Order close, int lots, long price) {
+        return contracts
+                .getCloseCalculator()
+                .computeReplacedLoss(
+                        positions.getHeldLots(),
+                        positions.getLiveOrders(),
+                        close.account,
+                        close.contract,
+                        close.isLongSide(),
+                        lots,
+                        price,
+                        close.heldLots,
+                        close.reservedLossLots,
+                        close.reservedLotLoss);
+    }
+
+    /** Returns the most that the released margin can secure of the loss of a lot that has frozen {@code lotFreeze}. */
+    long computeMaxUnfrozenLoss(int contract, boolean isLong, long price, long lotFreeze) {
+        long excess = contracts.getCloseCalculator().computeExcessLoss(contract, isLong, price);
+        return Math.max(0, Math.min(excess - lotFreeze, contracts.getPortfolio().getLotMargin(contract)));
+    }
+
+    /** Makes the reserve count {@code lotLoss} for {@code lots} of {@code close}, and returns whether that is a change. */
+    boolean setUnfrozenLoss(AccountState account, Order close, long lotLoss, int lots) {
+        if (lotLoss == close.reservedLotLoss && lots == close.reservedLossLots) {
+            return false;
+        }
+        if (account.isReserveEstimated && (lotLoss > close.reservedLotLoss || lots > close.reservedLossLots)) {
+            account.liveCloseBound =
+                    capCents(account.liveCloseBound + capCents(MarginMath.multiplySaturated(lots, lotLoss)));
+        }
+        positions.setUnfrozenLoss(close, lotLoss, lots);
+        return true;
+    }
+
+    /** Returns the loss of each of {@code lots} beyond the margin that it releases. A replaced order has {@code ownLots} reserved. */
     long computeSecuredLoss(AccountState account, int contract, boolean isLong, int lots, int ownLots, long price) {
         if (contracts.computeLoss(contract, /* isBuy= */ !isLong, price) == 0) {
             return 0;
         }
         positions.getClosingLots().addLots(account.index, contract, isLong, -ownLots);
-        long lotLoss = contracts
-                .getCloseCalculator()
-                .computeSecuredLoss(
+        CloseCalculator calculator = contracts.getCloseCalculator();
+        long lotLoss = calculator.computeExcessLoss(contract, isLong, price)
+                - calculator.computeReleasedLoss(
                         positions.getHeldLots(),
                         positions.getClosingLots(),
                         account.index,
@@ -246,8 +308,12 @@ final class CloseReserves {
                 account.unfundedReserve = deficit + increase;
                 yield Reason.NONE;
             }
-            case AWAITS_PERMIT ->
-                searches.getNowNs() < request.arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS ? Request.PARKED : denial;
+            case AWAITS_PERMIT -> {
+                if (request.permitDeadlineNs == 0 && !request.isOvertaking) {
+                    request.permitDeadlineNs = searches.getNowNs() + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
+                }
+                yield request.isOvertaking || searches.getNowNs() < request.permitDeadlineNs ? Request.PARKED : denial;
+            }
             case REFUSED -> denial;
         };
     }
@@ -265,6 +331,11 @@ final class CloseReserves {
 
     /** Follows the end of {@code lots} of an order without a fill, and returns the cents that this releases. */
     long onLotsReleased(AccountState account, int contract, boolean isOpening, int lots) {
+        if (isOpening
+                && account.closingLots > 0
+                && !contracts.getCloseCalculator().canExceedLotMargin(contract)) {
+            return 0;
+        }
         if (!canEstimate(account) || account.member.getFundsSlice().getIdle() == 0) {
             return releaseExcess(account);
         }
@@ -279,8 +350,10 @@ final class CloseReserves {
      * Follows a fill that the positions already include. Returns the cents to request from the shard.
      *
      * @param isWithheld whether the shard withholds the margin that the fill frees, for the current epoch
+     * @param hadUnfrozenLoss whether the reserve counted a loss for the lots, which no estimate follows
      */
-    long onFilled(AccountState account, Order order, int lots, long price, boolean isWithheld) {
+    long onFilled(
+            AccountState account, Order order, int lots, long price, boolean isWithheld, boolean hadUnfrozenLoss) {
         if (account.isExitingSpread) {
             exits.onFilled(account, order, lots, price);
         } else if (account.closingLots == 0 && !hasReserve(account)) {
@@ -291,12 +364,14 @@ final class CloseReserves {
                 // The trade may move the marks, which arrive later.
                 searches.scheduleSearch(account);
             }
-        } else if (tryEstimateFill(account, order, lots)) {
+        } else if (!hadUnfrozenLoss && tryEstimateFill(account, order, lots)) {
             return 0;
         }
         long deficit = computeDeficit(account);
-        long freedCents =
-                isWithheld && !exits.isExempt(account.member) ? Math.max(0, deficit - account.unfundedReserve) : 0;
+        // A new mark or an inexact bound can raise the need by more than the fill has freed.
+        long freedCents = isWithheld && !exits.isExempt(account.member) && deficit > account.unfundedReserve
+                ? Math.min(deficit - account.unfundedReserve, computeFreedMargin(order, lots))
+                : 0;
         long requestedCents = freedCents;
         if (freedCents > 0 && holder.tryTake(account.member.getFundsSlice(), freedCents)) {
             changeReserve(account, freedCents);
@@ -375,7 +450,7 @@ final class CloseReserves {
     }
 
     /** Releases exactly what the reserve does not need, and returns that amount. */
-    private long releaseExcess(AccountState account) {
+    long releaseExcess(AccountState account) {
         if (!hasReserve(account) && !account.isExitingSpread) {
             return 0;
         }
@@ -418,6 +493,20 @@ final class CloseReserves {
                 || account.isReserveEstimated;
     }
 
+    /** Returns the margin that a fill of {@code lots} has collected, less what it has added to the requirement. */
+    private long computeFreedMargin(Order order, int lots) {
+        PortfolioCalculator portfolio = contracts.getPortfolio();
+        PositionStore held = positions.getHeldLots();
+        int change = order.isOpening ? lots : -lots;
+        held.addLots(order.account, order.contract, order.isLongSide(), -change);
+        long before = capCents(portfolio.computeRequirement(held, order.account));
+        held.addLots(order.account, order.contract, order.isLongSide(), change);
+        long collected = order.isOpening
+                ? capCents(MarginMath.multiplySaturated(lots, portfolio.getLotMargin(order.contract)))
+                : 0;
+        return Math.max(0, before + collected - capCents(portfolio.computeRequirement(held, order.account)));
+    }
+
     private boolean canEstimate(AccountState account) {
         return account.closingLots > 0 && allowsEstimate(account);
     }
@@ -428,9 +517,7 @@ final class CloseReserves {
             return false;
         }
         long bound = contracts.getCloseCalculator().computeBound(order.contract, lots);
-        long closedBound = order.isOpening && !order.canExceedMargin
-                ? 0
-                : contracts.getCloseCalculator().computeUnfrozenBound(order.contract, order.isOpening, lots);
+        long closedBound = contracts.getCloseCalculator().computeUnfrozenBound(order.contract, order.isOpening, lots);
         removeBound(account, closedBound);
         account.maxReserve = Long.MAX_VALUE;
         account.filledCloseBound = capCents(account.filledCloseBound + closedBound);
@@ -475,12 +562,14 @@ final class CloseReserves {
 
     private long computeMaxNeed(AccountState account) {
         CloseCalculator calculator = contracts.getCloseCalculator();
-        return capCents(calculator.sumBounds(positions.getClosingLots(), positions.getOpeningLots(), account.index)
+        return capCents(calculator.sumBounds(positions.getLiveOrders(), account.index)
                 + calculator.computeSlack(positions.getHeldLots(), account.index));
     }
 
     private long computeMaxReserve(AccountState account) {
-        return contracts.getPortfolio().computeOffsetMargin(positions.getHeldLots(), account.index);
+        return contracts
+                .getCloseCalculator()
+                .computeMaxIncrease(positions.getHeldLots(), positions.getLiveOrders(), account.index);
     }
 
     /** Ends the estimate after a search that found {@code deficit}, frees any excess and returns its amount. */
@@ -524,33 +613,21 @@ final class CloseReserves {
 
     private long computeNeed(AccountState account) {
         dropFencedReserve(account);
-        if (account.closingLots == 0 || !account.holdsBothSides()) {
-            return fencedHedges.sumOpeningBounds(account);
+        if (account.closingLots == 0) {
+            return 0;
         }
-        searches.recordSearch(account);
-        return capCents(fencedHedges.sumOpeningBounds(account)
-                + contracts
-                        .getCloseCalculator()
-                        .computeIncrease(
-                                positions.getHeldLots(),
-                                positions.getClosingLots(),
-                                positions.getOpeningLots(),
-                                account.index));
+        if (account.holdsBothSides()) {
+            searches.recordSearch(account);
+        }
+        return capCents(fencedHedges.computeNeed(account, fencedHedges.getCurrentOrders(account)));
     }
 
     private long computeNeedWith(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
-        return capCents(fencedHedges.sumOpeningBounds(account)
-                + contracts
-                        .getCloseCalculator()
-                        .computeIncreaseWith(
-                                positions.getHeldLots(),
-                                positions.getClosingLots(),
-                                positions.getOpeningLots(),
-                                account.index,
-                                contract,
-                                isLong,
-                                isOpening,
-                                lots));
+        LiveOrders orders = fencedHedges.getCurrentOrders(account);
+        orders.addLots(account.index, contract, isLong, isOpening, lots);
+        long need = capCents(fencedHedges.computeNeed(account, orders));
+        orders.addLots(account.index, contract, isLong, isOpening, -lots);
+        return need;
     }
 
     /** The ledger reclaims the credit of a fenced epoch itself. */

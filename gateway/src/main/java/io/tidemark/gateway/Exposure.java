@@ -21,6 +21,9 @@ final class Exposure {
     private long latestPrice;
     private int latestQuantity;
     private long cents;
+    private long maxUnfrozenLotLoss;
+    private long latestUnfrozenLotLoss;
+    private int unfrozenLossLots;
     private int closingLots;
     private int openingLots;
     private boolean isLatestOpening;
@@ -32,16 +35,20 @@ final class Exposure {
         filledQuantity = order.filledQuantity;
         maxLotMargin = 0;
         cents = 0;
+        maxUnfrozenLotLoss = 0;
+        unfrozenLossLots = 0;
         closingLots = 0;
         openingLots = 0;
         hasCoveredOpeningVersion = false;
         gatewayQuantity = order.isOpening ? order.gatewayQuantity : 0;
         addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice, order.isOpening);
+        addUnfrozenLoss(order.quantity, order.unfrozenLotLoss);
         for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == UnconfirmedRequest.Kind.AMENDMENT) {
                 gatewayQuantity = Math.max(gatewayQuantity, pending.isOpening ? pending.gatewayQuantity : 0);
                 hasCoveredOpeningVersion |= pending.isOpening && pending.gatewayQuantity == pending.quantity;
                 addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice, pending.isOpening);
+                addUnfrozenLoss(pending.quantity, pending.unfrozenLotLoss);
             }
         }
         return this;
@@ -72,6 +79,19 @@ final class Exposure {
 
     long getLatestLotMargin() {
         return latestLotMargin;
+    }
+
+    long getMaxUnfrozenLotLoss() {
+        return maxUnfrozenLotLoss;
+    }
+
+    long getLatestUnfrozenLotLoss() {
+        return latestUnfrozenLotLoss;
+    }
+
+    /** Returns the open lots of the largest version that has an unfrozen loss. */
+    int getUnfrozenLossLots() {
+        return unfrozenLossLots;
     }
 
     long getLatestFreezePrice() {
@@ -106,6 +126,14 @@ final class Exposure {
     /** Returns whether one more version would only lower the quantity. */
     boolean isReduction(long quantity, long price) {
         return quantity < latestQuantity && price == latestPrice;
+    }
+
+    private void addUnfrozenLoss(int quantity, long lotLoss) {
+        latestUnfrozenLotLoss = lotLoss;
+        if (lotLoss > 0 && quantity > filledQuantity) {
+            maxUnfrozenLotLoss = Math.max(maxUnfrozenLotLoss, lotLoss);
+            unfrozenLossLots = Math.max(unfrozenLossLots, quantity - filledQuantity);
+        }
     }
 
     private void addVersion(int quantity, long price, long lotMargin, long freezePrice, boolean isOpening) {

@@ -1,25 +1,37 @@
 package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
+import io.tidemark.margin.CloseCalculator;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.PositionStore;
+import java.util.stream.Stream;
 
 /**
  * Finds the accounts whose hedges the orders of a fenced epoch may have changed. The shard has freed the margin of those hedges, and
  * the reports of their last fills may still be in a channel. So the close reserve counts each opening order of such an account at a
- * bound that holds for any positions.
+ * bound that holds after any fills of the fenced orders.
  */
 final class FencedHedges {
     private final Contracts contracts;
     private final Positions positions;
     private final OrderTable orders;
     private final Holder holder;
+
+    // Scratch space. The losses include those of fenced closes.
     private final PositionStore noLots = new PositionStore();
+    private final PositionStore maxHeldLots = new PositionStore();
+    private final PositionStore uncertainLots = new PositionStore();
+    private final LiveOrders currentOrders;
 
     FencedHedges(Contracts contracts, Positions positions, OrderTable orders, Holder holder) {
         this.contracts = contracts;
         this.positions = positions;
         this.orders = orders;
         this.holder = holder;
+        currentOrders = new LiveOrders(
+                new PositionStore(),
+                new PositionStore(),
+                positions.getLiveOrders().losses());
     }
 
     boolean hasFencedHedge(AccountState account) {
@@ -38,32 +50,44 @@ final class FencedHedges {
                                 && (order.isOpening || order.firstPending != null));
     }
 
-    /** Returns what {@code lots} opening lots can add beyond their margin, or 0 if the account has no fenced hedge. */
-    long computeOpeningBound(AccountState account, int contract, int lots) {
-        return lots > 0 && hasFencedHedge(account) ? computeBound(contract, lots) : 0;
-    }
-
-    /** Returns the sum of {@link #computeOpeningBound} over the account's orders of the current epoch. */
-    long sumOpeningBounds(AccountState account) {
-        if (account.checkedEpoch == holder.getEpoch()
-                || positions.getOpeningLots().getEntryCount(account.index) == 0
-                || !hasFencedHedge(account)) {
-            return 0;
+    /** Returns the live orders, without those of a fenced hedge. The result lasts until the next call. */
+    LiveOrders getCurrentOrders(AccountState account) {
+        LiveOrders liveOrders = positions.getLiveOrders();
+        if (!hasFencedHedge(account)) {
+            return liveOrders;
         }
-        return orders.streamOrders(account)
-                .filter(order -> order.epoch == holder.getEpoch())
-                .mapToLong(order -> computeBound(order.contract, order.reservedOpeningLots))
-                .reduce(0, (sum, cents) -> CloseReserves.capCents(sum + cents));
+        currentOrders.closing().copyAccount(liveOrders.closing(), account.index, account.index);
+        currentOrders.opening().copyAccount(liveOrders.opening(), account.index, account.index);
+        streamFencedOrders(account).forEach(order -> order.addLotsTo(currentOrders, /* sign= */ -1));
+        return currentOrders;
     }
 
-    /** Like {@link #sumOpeningBounds(AccountState)}, over {@code openingLots}. */
-    long sumOpeningBounds(AccountState account, PositionStore openingLots) {
-        return hasFencedHedge(account)
-                ? contracts.getCloseCalculator().sumBounds(noLots, openingLots, account.index)
-                : 0;
+    /** Returns the reserve that {@code liveOrders} need. They must not include the orders of a fenced hedge. */
+    long computeNeed(AccountState account, LiveOrders liveOrders) {
+        CloseCalculator calculator = contracts.getCloseCalculator();
+        PositionStore held = positions.getHeldLots();
+        if (!hasFencedHedge(account)) {
+            return account.holdsBothSides()
+                    ? calculator.computeIncrease(held, liveOrders, account.index)
+                    : liveOrders.losses().sumLossesBeyondMargin(account.index, contracts.getPortfolio());
+        }
+        // A fenced opening order counts as held lots with a close, which spans the same positions.
+        maxHeldLots.copyAccount(held, account.index, account.index);
+        uncertainLots.copyAccount(liveOrders.closing(), account.index, account.index);
+        streamFencedOrders(account).forEach(order -> {
+            maxHeldLots.addLots(account.index, order.contract, order.isBuy, order.reservedOpeningLots);
+            uncertainLots.addLots(account.index, order.contract, order.isBuy, order.reservedOpeningLots);
+            uncertainLots.addLots(account.index, order.contract, !order.isBuy, order.isOpening ? 0 : order.heldLots);
+        });
+        return calculator.computeIncrease(
+                        held, new LiveOrders(liveOrders.closing(), noLots, liveOrders.losses()), account.index)
+                + calculator.sumOpeningExcess(
+                        maxHeldLots,
+                        new LiveOrders(uncertainLots, liveOrders.opening(), liveOrders.losses()),
+                        account.index);
     }
 
-    private long computeBound(int contract, int lots) {
-        return contracts.getCloseCalculator().computeUnfrozenBound(contract, /* isOpening= */ true, lots);
+    private Stream<Order> streamFencedOrders(AccountState account) {
+        return orders.streamOrders(account).filter(order -> order.epoch != holder.getEpoch());
     }
 }

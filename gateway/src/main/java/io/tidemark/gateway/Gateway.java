@@ -168,7 +168,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         var fencedHedges = new FencedHedges(contracts, positions, orders, holder);
-        closeCancels = new CloseCancels(contracts, positions, orders, holder, fencedHedges, pacer, engines);
+        closeCancels = new CloseCancels(contracts, orders, holder, fencedHedges, pacer, engines);
         reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits, fencedHedges, closeCancels);
         exemptCloses = new ExemptCloses(accounts, reserves);
         var cancelRelay = new CancelRelay(index, contracts, orders, holder, markProbes, closeCancels, engines, writer);
@@ -261,9 +261,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return reserves.sumReserves(member);
     }
 
-    /** Returns whether the close reserve of {@code account} counts an opening order. */
+    /** Returns whether the close reserve of {@code account} may hold funds for an opening order. */
     public boolean hasReservedOpeningLots(int account) {
-        return positions.getOpeningLots().getEntryCount(account) > 0;
+        return reserves.mayFundOpeningOrders(accounts.getAccount(account));
     }
 
     public boolean isExemptFromCloseFunding(int member) {
@@ -498,6 +498,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
         reserves.readSnapshot(input);
+        lifecycle.restoreReservedLots(input);
         exemptCloses.restoreCounts(input, orders);
         closeCancels.readSnapshot(input, accounts);
         reserveReviews.readSnapshot(input);

@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.gateway.fix.GatewayLookup;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
@@ -40,10 +41,15 @@ final class Order implements GatewayLookup.OrderState {
     /** The open lots of its largest version with the confirmed effect. A close holds them of the position. */
     int heldLots;
 
-    /** Whether its opening lots can raise the requirement by more than their margin, as of its entry. */
-    boolean canExceedMargin;
+    /** The {@linkplain io.tidemark.margin.UnfrozenLosses unfrozen loss} of each lot of the confirmed version of a close. */
+    long unfrozenLotLoss;
 
-    /** If so, the open lots of its largest opening version, which the account's close reserve counts. */
+    // Owned by Positions. What the account's close reserve counts: the highest unfrozen loss of any version, for the
+    // open lots of the largest version that has one.
+    long reservedLotLoss;
+    int reservedLossLots;
+
+    /** The open lots of its largest opening version, which the account's close reserve counts. Owned by {@link Positions}. */
     int reservedOpeningLots;
 
     /** The first lots of the confirmed version, which the gateway's slices of the limits cover. The engine's cover the rest. */
@@ -173,6 +179,12 @@ final class Order implements GatewayLookup.OrderState {
         return !isOpening || reservedOpeningLots > 0;
     }
 
+    /** Adds the lots that the close reserve counts to {@code liveOrders}, or removes them if {@code sign} is -1. */
+    void addLotsTo(LiveOrders liveOrders, long sign) {
+        liveOrders.closing().addLots(account, contract, /* longSide= */ !isBuy, isOpening ? 0 : sign * heldLots);
+        liveOrders.opening().addLots(account, contract, /* longSide= */ isBuy, sign * reservedOpeningLots);
+    }
+
     boolean canRest() {
         return !isImmediateOrCancel && !isProtected;
     }
@@ -239,9 +251,9 @@ final class Order implements GatewayLookup.OrderState {
         output.writeBoolean(securesLoss);
         output.writeBoolean(isExempt);
         output.writeBoolean(wasCreditUnavailable);
-        output.writeBoolean(canExceedMargin);
-        if (canExceedMargin) {
-            output.writeInt(reservedOpeningLots);
+        output.writeInt(reservedOpeningLots);
+        if (!isOpening) {
+            output.writeLong(unfrozenLotLoss);
         }
         if (filledQuantity > 0) {
             output.writeLong(averagePriceFloor);
@@ -277,8 +289,8 @@ final class Order implements GatewayLookup.OrderState {
         securesLoss = input.readBoolean();
         isExempt = Snapshots.getVersion(input) >= 4 && input.readBoolean();
         wasCreditUnavailable = Snapshots.getVersion(input) >= 4 && input.readBoolean();
-        canExceedMargin = Snapshots.getVersion(input) >= 4 && input.readBoolean();
-        reservedOpeningLots = canExceedMargin ? input.readInt() : 0;
+        reservedOpeningLots = Snapshots.getVersion(input) >= 4 ? input.readInt() : 0;
+        unfrozenLotLoss = Snapshots.getVersion(input) >= 4 && !isOpening ? input.readLong() : 0;
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

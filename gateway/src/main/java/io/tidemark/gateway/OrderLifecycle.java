@@ -5,12 +5,14 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.Reason;
+import java.io.DataInput;
 
 /** Every change to a live order, from its departure for the engine to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
@@ -94,12 +96,11 @@ final class OrderLifecycle {
         order.gatewayQuantity = gatewayQuantity;
         order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
         holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
-        order.canExceedMargin = refusal == Reason.NONE
-                && (order.isOpening || order.isAutomaticEffect)
-                && contracts.getCloseCalculator().canExceedLotMargin(order.contract);
-        order.reservedOpeningLots = 0;
-        if (order.canExceedMargin && order.isOpening) {
+        order.unfrozenLotLoss = request.unfrozenLotLoss;
+        if (order.isOpening && refusal == Reason.NONE) {
             positions.addOpeningLots(order, order.quantity);
+        } else if (order.unfrozenLotLoss > 0) {
+            reserves.setUnfrozenLoss(account, order, order.unfrozenLotLoss, order.quantity);
         }
         reserves.addReserve(account, request.addedReserve);
         if (gatewayQuantity == order.quantity) {
@@ -121,12 +122,15 @@ final class OrderLifecycle {
                 order, UnconfirmedRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
+        version.unfrozenLotLoss = request.unfrozenLotLoss;
         version.isOpening = request.isOpening;
         exemptCloses.onVersionAdded(order, account);
         order.securesLoss |= request.lotLoss > 0;
         holdExposure(order, account, version.isOpening == order.isOpening ? extraLots : 0, extraCents);
-        if (order.canExceedMargin && version.isOpening) {
+        if (version.isOpening) {
             positions.addOpeningLots(order, extraLots);
+        } else if (version.unfrozenLotLoss > 0) {
+            updateUnfrozenLoss(order, account);
         }
         reserves.addReserve(account, request.addedReserve);
         if (version.isOpening) {
@@ -197,6 +201,7 @@ final class OrderLifecycle {
             order.price = version.price;
             order.freezePrice = version.freezePrice;
             order.lotMargin = version.lotMargin;
+            order.unfrozenLotLoss = version.unfrozenLotLoss;
             if (version.isOpening && !order.isOpening) {
                 convertToOpening(order, account);
             }
@@ -221,9 +226,8 @@ final class OrderLifecycle {
         boolean heldBothSides = account.holdsBothSides();
         positions.applyFill(order, lots);
         account.member.lastTradeIds[contracts.getContract(order.contract).engine()] = fill.tradeId();
-        if (order.canExceedMargin) {
-            positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
-        }
+        positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
+        boolean hadUnfrozenLoss = updateUnfrozenLoss(order, account);
         long lossCents =
                 Math.max(order.securesLoss ? returnSecuredLoss(order, account) : 0, computeClosingLoss(order, fill));
         if (lossCents > 0 && FillAcks.isAwaited(fill)) {
@@ -235,9 +239,10 @@ final class OrderLifecycle {
             holder.expireDenial(account.member.getFundsSlice());
         }
         events.emitFilled(account, order, fill);
-        boolean isAckAwaited = FillAcks.isAwaited(fill);
-        long requestedCents =
-                reserves.onFilled(account, order, lots, fill.price(), isAckAwaited && order.epoch == holder.getEpoch());
+        boolean isWithheld = FillAcks.isAwaited(fill)
+                && order.epoch == holder.getEpoch()
+                && (heldBothSides || account.holdsBothSides());
+        long requestedCents = reserves.onFilled(account, order, lots, fill.price(), isWithheld, hadUnfrozenLoss);
         fillAcks.acknowledgeFill(account, order, fill, heldBothSides, requestedCents);
         if (order.getOpenQuantity() == 0) {
             releaseAll(order, account);
@@ -263,6 +268,33 @@ final class OrderLifecycle {
             events.emitCancelled(account, order, 0, isUnfunded ? denial : report.reason(), releasedCents);
         }
         endOrder(order, account);
+    }
+
+    /** Makes the close reserves count the unfrozen losses of the restored orders. The marks must be restored first. */
+    void restoreReservedLots(DataInput snapshot) {
+        for (Order order : orders.listOrders()) {
+            if (Snapshots.getVersion(snapshot) < 4) {
+                upgradeOrder(order);
+            }
+            exposure.computeFigures(order);
+            positions.setUnfrozenLoss(order, exposure.getMaxUnfrozenLotLoss(), exposure.getUnfrozenLossLots());
+        }
+    }
+
+    /** Release 0.3.0 counted no opening lots, and recorded no unfrozen losses. Those are taken at the current mark. */
+    private void upgradeOrder(Order order) {
+        positions.addOpeningLots(order, exposure.computeFigures(order).getLots(/* isOpening= */ true));
+        if (order.isOpening) {
+            return;
+        }
+        order.unfrozenLotLoss =
+                reserves.computeMaxUnfrozenLoss(order.contract, !order.isBuy, order.price, order.lotMargin);
+        for (UnconfirmedRequest version = order.firstPending; version != null; version = version.next) {
+            if (version.kind == UnconfirmedRequest.Kind.AMENDMENT && !version.isOpening) {
+                version.unfrozenLotLoss =
+                        reserves.computeMaxUnfrozenLoss(order.contract, !order.isBuy, version.price, version.lotMargin);
+            }
+        }
     }
 
     private void acceptOrder(Order order, AccountState account, long requestId, long frozenCents) {
@@ -305,6 +337,7 @@ final class OrderLifecycle {
     /** Returns the released cents, with those of the account's close reserve. */
     private long releaseAll(Order order, AccountState account) {
         releaseGatewayLots(order, account, order.gatewayLots);
+        reserves.setUnfrozenLoss(account, order, /* lotLoss= */ 0, /* lots= */ 0);
         releaseOpeningLots(order, account, /* keptLots= */ 0);
         return releaseExposure(order, account, order.heldLots, order.frozen);
     }
@@ -339,17 +372,32 @@ final class OrderLifecycle {
     }
 
     private void convertToOpening(Order close, AccountState account) {
+        updateUnfrozenLoss(close, account);
         releaseExposure(close, account, close.heldLots, /* cents= */ 0);
         close.isOpening = true;
         close.heldLots = exposure.computeFigures(close).getLots(/* isOpening= */ true);
     }
 
+    /** Makes the close reserve count the unfrozen loss of the order's current versions. Returns whether that has changed. */
+    private boolean updateUnfrozenLoss(Order order, AccountState account) {
+        if (order.isOpening) {
+            return false;
+        }
+        exposure.computeFigures(order);
+        return reserves.setUnfrozenLoss(
+                account, order, exposure.getMaxUnfrozenLotLoss(), exposure.getUnfrozenLossLots());
+    }
+
     private void releaseExcess(Order order, AccountState account) {
+        boolean hasLowerLoss = updateUnfrozenLoss(order, account);
         exposure.computeFigures(order);
         releaseGatewayLots(order, account, order.gatewayLots - exposure.getGatewayLots());
         releaseOpeningLots(order, account, exposure.getLots(/* isOpening= */ true));
         releaseExposure(
                 order, account, order.heldLots - exposure.getLots(order.isOpening), order.frozen - exposure.getCents());
+        if (hasLowerLoss) {
+            reserves.releaseExcess(account);
+        }
     }
 
     private long releaseExposure(Order order, AccountState account, int lots, long cents) {

@@ -1,7 +1,9 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.UnfrozenLosses;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -14,6 +16,8 @@ final class Positions {
     private final AccountStates accounts;
     private final PositionStore closingLots = new PositionStore();
     private final PositionStore openingLots = new PositionStore();
+    private final UnfrozenLosses losses = new UnfrozenLosses();
+    private final LiveOrders liveOrders = new LiveOrders(closingLots, openingLots, losses);
     private PositionTable table;
 
     /** The held lots again, with each account's in one array: {@link CloseReserves} reads all of them for a search. */
@@ -45,15 +49,23 @@ final class Positions {
         return closingLots;
     }
 
-    /** Returns the {@link Order#reservedOpeningLots} of the live orders. */
-    PositionStore getOpeningLots() {
-        return openingLots;
+    /** Returns what the close reserves count of the live orders. */
+    LiveOrders getLiveOrders() {
+        return liveOrders;
     }
 
     /** Changes {@link Order#reservedOpeningLots}. */
     void addOpeningLots(Order order, int lots) {
         order.reservedOpeningLots += lots;
         countOpeningLots(order, lots);
+    }
+
+    /** Sets {@link Order#reservedLotLoss} and {@link Order#reservedLossLots}. */
+    void setUnfrozenLoss(Order close, long lotLoss, int lots) {
+        losses.addLots(close.account, close.contract, !close.isBuy, close.reservedLotLoss, -close.reservedLossLots);
+        losses.addLots(close.account, close.contract, !close.isBuy, lotLoss, lots);
+        close.reservedLotLoss = lotLoss;
+        close.reservedLossLots = lots;
     }
 
     long getUnreservedLots(int account, int contract, boolean isLong) {
@@ -65,9 +77,11 @@ final class Positions {
         return table.loadRows(keys, count);
     }
 
-    /** For {@link Prefetcher}: reads the held and the closing lots of the accounts, and returns a meaningless sum. */
+    /** For {@link Prefetcher}: reads the held lots and the live orders of the accounts, and returns a meaningless sum. */
     long loadPortfolios(int[] accountIndexes, int count) {
-        return heldLots.loadRows(accountIndexes, count) + closingLots.loadRows(accountIndexes, count);
+        return heldLots.loadRows(accountIndexes, count)
+                + closingLots.loadRows(accountIndexes, count)
+                + openingLots.loadRows(accountIndexes, count);
     }
 
     void reserveLots(Order closingOrder, int lots) {
@@ -133,6 +147,7 @@ final class Positions {
         for (AccountState account : accounts.getAccounts()) {
             heldLots.reserveCapacity(account.index, heldLots.getEntryCount(account.index) + SPARE_ENTRY_COUNT);
             closingLots.reserveCapacity(account.index, SPARE_ENTRY_COUNT);
+            openingLots.reserveCapacity(account.index, SPARE_ENTRY_COUNT);
             account.longLots = 0;
             account.shortLots = 0;
             for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {

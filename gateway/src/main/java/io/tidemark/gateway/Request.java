@@ -41,9 +41,10 @@ final class Request {
     /** The freeze price of the latest evaluation, or {@link Messages#NO_PRICE}. */
     long freezePrice;
 
-    /** Of the latest evaluation: the loss that each lot secures, and what a close adds to its account's reserve. */
+    /** Of the latest evaluation: the loss that each lot freezes, the one that it leaves to its released margin, and what a close adds to its account's reserve. */
     long lotLoss;
 
+    long unfrozenLotLoss;
     long addedReserve;
     boolean isReserveEstimated;
 
@@ -65,6 +66,9 @@ final class Request {
 
     /** While a close waits for a smaller claim or a step's permit, the reason for which its funds were refused. Otherwise {@code NONE}. */
     Reason stepDenial = Reason.NONE;
+
+    /** The log time until which a step waits for its permit, or 0 before it has asked. */
+    long permitDeadlineNs;
 
     /** The smallest amount that was refused. A close that needs less tries again. */
     long deniedCents;
@@ -109,6 +113,7 @@ final class Request {
         output.writeShort(stepDenial.value());
         output.writeLong(claimedCents);
         output.writeLong(deniedCents);
+        output.writeLong(permitDeadlineNs);
         output.writeInt(contract);
         if (!isReplace) {
             output.writeBoolean(isBuy);
@@ -132,6 +137,7 @@ final class Request {
         stepDenial = Reason.get(input.readShort());
         claimedCents = input.readLong();
         deniedCents = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        permitDeadlineNs = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         contract = input.readInt();
         if (!isReplace) {
             isBuy = input.readBoolean();
@@ -149,5 +155,6 @@ final class Request {
         hasWaitedForLedger = false;
         stepDenial = Reason.NONE;
         deniedCents = 0;
+        permitDeadlineNs = 0;
     }
 }

@@ -56,6 +56,7 @@ final class UnconfirmedRequests {
         pending.price = price;
         pending.freezePrice = Messages.NO_PRICE;
         pending.lotMargin = 0;
+        pending.unfrozenLotLoss = 0;
         pending.gatewayQuantity = quantity;
         pending.isOpening = order.isOpening;
         pending.provisionalCents = 0;
@@ -105,6 +106,7 @@ final class UnconfirmedRequests {
                 output.writeInt(pending.gatewayQuantity);
                 output.writeLong(pending.provisionalCents);
                 output.writeBoolean(pending.isOpening);
+                output.writeLong(pending.unfrozenLotLoss);
             }
         }
     }
@@ -120,6 +122,7 @@ final class UnconfirmedRequests {
             pending.gatewayQuantity = input.readInt();
             pending.provisionalCents = input.readLong();
             pending.isOpening = input.readBoolean();
+            pending.unfrozenLotLoss = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         });
     }
 

@@ -34,10 +34,7 @@ final class CloseBounds {
     /** By product, within {@link #computeSlack}. */
     private final double[] skews;
 
-    // Of all spreads at the unit margins and at the uniform ones, and of one hedge's spreads.
-    private final SpreadLosses exchangeLosses;
     private final SpreadLosses uniformLosses;
-    private final SpreadLosses groupLosses;
 
     private int skewFactor;
     private long marginVersion = -1;
@@ -50,9 +47,7 @@ final class CloseBounds {
         maxUnitMargins = new double[productCount];
         uniformMargins = new double[productCount];
         skews = new double[productCount];
-        exchangeLosses = new SpreadLosses(terms.calendarCharges, unitMargins);
-        uniformLosses = new SpreadLosses(terms.calendarCharges, uniformMargins);
-        groupLosses = new SpreadLosses(terms.calendarCharges, unitMargins);
+        uniformLosses = new SpreadLosses(productCount);
     }
 
     long computeLotBound(int contract) {
@@ -67,22 +62,20 @@ final class CloseBounds {
         return roundUpToCents(change + weight * terms.calendarCharges[product] + skewFactor * Math.abs(skew));
     }
 
-    /** Returns whether an opening lot of {@code contract} can raise a smooth requirement by more than its margin. */
-    boolean canExceedLotMargin(int contract) {
+    /** Bounds what an opening lot adds beyond its margin. Only a lot that reduces the delta can raise the calendar charge. */
+    long computeOpeningLotExcess(int contract) {
         updateLosses();
-        return exchangeLosses.canExceedLotMargin(terms.products[contract]);
-    }
-
-    /** Returns the losses of the selected {@code group}, whose spreads {@code totals} has found. They last until the next call. */
-    SpreadLosses computeGroupLosses(HedgeGroup group, ProductTotals totals) {
-        updateLosses();
-        for (int index = 0; index < group.getProductCount(); index++) {
-            groupLosses.clearProduct(group.getProduct(index));
+        int product = terms.products[contract];
+        double weight = terms.weights[contract];
+        double charge = terms.calendarCharges[product];
+        if (terms.linkedProducts[product].length == 0) {
+            return roundUpToCents(weight * charge);
         }
-        for (int position = totals.getSpreadCount() - 1; position >= 0; position--) {
-            groupLosses.prependSpread(totals.getSpread(position));
-        }
-        return groupLosses;
+        double unitExcess = Math.max(
+                uniformLosses.getEnlargementLoss(product),
+                uniformLosses.getReductionLoss(product) + charge - 2 * uniformMargins[product]);
+        double skew = computeSkew(contract);
+        return roundUpToCents(weight * unitExcess + skewFactor * Math.abs(skew) - skew);
     }
 
     /** Returns the most that one lot adds to {@link #computeSlack}. {@link #computeLotBound} includes it. */
@@ -99,7 +92,8 @@ final class CloseBounds {
             long netLots = held.getEntryLongLots(account, entry) - held.getEntryShortLots(account, entry);
             skews[terms.products[contract]] += netLots * computeSkew(contract);
         }
-        double slack = uniformLosses.getRoundingSlack();
+        // Each leg's credit is also rounded down to a cent.
+        double slack = uniformLosses.getRoundingSlack() + 2 * terms.spreads.length;
         for (int entry = 0; entry < entryCount; entry++) {
             int product = terms.products[held.getEntryContract(account, entry)];
             slack += skewFactor * Math.abs(skews[product]);
@@ -122,26 +116,29 @@ final class CloseBounds {
         }
         marginVersion = portfolio.getMarginVersion();
         updateUnitMargins();
+        double maxLoss = computeLosses(unitMargins);
         double maxMargin = 0;
         for (Spread spread : terms.spreads) {
-            maxMargin = Math.max(maxMargin, exchangeLosses.computeMargin(spread));
+            maxMargin = Math.max(maxMargin, uniformLosses.computeMargin(spread));
         }
-        boolean areLossesUsable = computeLosses(exchangeLosses) <= MAX_LOSS_FACTOR * maxMargin;
+        boolean areLossesUsable = maxLoss <= MAX_LOSS_FACTOR * maxMargin;
         skewFactor = areLossesUsable ? 2 : 1;
         for (int product = 0; product < unitMargins.length; product++) {
             uniformMargins[product] = areLossesUsable ? unitMargins[product] : 0;
         }
-        computeLosses(uniformLosses);
+        if (!areLossesUsable) {
+            computeLosses(uniformMargins);
+        }
     }
 
     /** Applies all spreads, and returns the largest result of {@link SpreadLosses#prependSpread}. */
-    private double computeLosses(SpreadLosses losses) {
+    private double computeLosses(double[] margins) {
         for (int product = 0; product < unitMargins.length; product++) {
-            losses.clearProduct(product);
+            uniformLosses.clearProduct(product, margins[product]);
         }
         double maxLoss = 0;
         for (int index = terms.spreads.length - 1; index >= 0; index--) {
-            maxLoss = Math.max(maxLoss, losses.prependSpread(terms.spreads[index]));
+            maxLoss = Math.max(maxLoss, uniformLosses.prependSpread(terms.spreads[index]));
         }
         return maxLoss;
     }

@@ -5,11 +5,11 @@ import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 import io.tidemark.protocol.Money;
 
 /**
- * Computes how far an account's live closes can raise its requirement, given that any of them may fill without the others, also in part.
- * The rules are in docs/formats.md, and the alternatives in journal/funded-closes.md. It allocates nothing. Not thread-safe.
+ * Computes how far an account's live orders can raise its requirement and losses beyond their own freezes, given that any of them may fill
+ * without the others, also in part. The rules are in docs/formats.md, and the alternatives in journal/funded-closes.md. It allocates
+ * nothing. Not thread-safe.
  *
- * <p>In every method, {@code held} has the account's positions and {@code closing} the open lots of its live closes. {@code opening}
- * has those of its live opening orders that {@link #canExceedLotMargin}.
+ * <p>In every method, {@code held} has the account's positions.
  */
 public final class CloseCalculator {
     private static final int MAX_SMALL_PORTFOLIO_CONTRACT_COUNT = 16;
@@ -28,22 +28,17 @@ public final class CloseCalculator {
     private final HedgeGroup group;
     private final CloseBounds bounds;
     private final WorstCaseSearch search;
+    private final HedgeBounds hedgeBounds;
 
     /** The totals of the selected group, with one variant for each outcome. */
     private final ProductTotals scenario;
 
-    private final PositionStore noLots = new PositionStore();
     private final PositionStore scratchPositions = new PositionStore();
-    private final PositionStore scratchCloses = new PositionStore();
-    private final PositionStore scratchOpenings = new PositionStore();
 
     // The arguments of the current computation.
     private PositionStore held = new PositionStore();
     private PositionStore closing = held;
     private int account;
-
-    /** Of the latest {@link #searchGroups}. */
-    private boolean isExact;
 
     /** Uses the current marks of {@code portfolio}, which must be of {@code referenceData}. */
     public CloseCalculator(ReferenceData referenceData, PortfolioCalculator portfolio) {
@@ -52,7 +47,8 @@ public final class CloseCalculator {
         group = new HedgeGroup(referenceData.portfolioTerms);
         bounds = new CloseBounds(referenceData.portfolioTerms, portfolio);
         scenario = new ProductTotals(referenceData.portfolioTerms, ALL_CLOSES + 1);
-        search = new WorstCaseSearch(referenceData.portfolioTerms, portfolio, bounds);
+        search = new WorstCaseSearch(referenceData.portfolioTerms, portfolio);
+        hedgeBounds = new HedgeBounds(referenceData.portfolioTerms, portfolio, group);
     }
 
     /** Returns whether a gateway may use {@link #computeBound} for {@code account} between two searches. */
@@ -78,100 +74,116 @@ public final class CloseCalculator {
         return Math.min(MarginMath.multiplySaturated(lots, bounds.computeLotSlack(contract)), Money.MAX_CENTS + 1);
     }
 
-    /**
-     * Returns whether an opening order in {@code contract} can raise a requirement by more than its margin, as by breaking a spread
-     * with a dearer leg. It disregards the {@link #computeSlack}, and takes constant time unless a mark has changed.
-     */
+    /** Returns false if no opening lot of {@code contract} raises the requirement of any portfolio by more than its margin. */
     public boolean canExceedLotMargin(int contract) {
-        return bounds.canExceedLotMargin(contract);
+        PortfolioTerms terms = referenceData.portfolioTerms;
+        int product = terms.products[contract];
+        return terms.calendarCharges[product] > 0 || terms.linkedProducts[product].length > 0;
     }
 
-    /** Returns {@link #computeBound}, less the margin that {@code lots} have frozen if they open. */
+    /** Returns {@link #computeBound}, or if {@code lots} open, the like bound of what they add beyond their margin. */
     public long computeUnfrozenBound(int contract, boolean isOpening, long lots) {
-        long lotBound = bounds.computeLotBound(contract) - (isOpening ? portfolio.getLotMargin(contract) : 0);
-        return Math.min(MarginMath.multiplySaturated(lots, Math.max(0, lotBound)), Money.MAX_CENTS + 1);
+        long lotBound = isOpening ? bounds.computeOpeningLotExcess(contract) : bounds.computeLotBound(contract);
+        return Math.min(MarginMath.multiplySaturated(lots, lotBound), Money.MAX_CENTS + 1);
     }
 
-    /** Returns the sum of {@link #computeUnfrozenBound} over the live orders. */
-    public long sumBounds(PositionStore closing, PositionStore opening, int account) {
-        long sum = sumBounds(closing, account);
-        for (int entry = 0; entry < opening.getEntryCount(account); entry++) {
-            long lots = opening.getEntryLongLots(account, entry) + opening.getEntryShortLots(account, entry);
-            long bound = computeUnfrozenBound(opening.getEntryContract(account, entry), /* isOpening= */ true, lots);
-            sum = Math.min(sum + bound, Money.MAX_CENTS + 1);
-        }
-        return sum;
+    /** Returns the sum of {@link #computeUnfrozenBound} and of the unfrozen losses over the live orders. */
+    public long sumBounds(LiveOrders orders, int account) {
+        return Math.min(
+                sumClosingBounds(orders, account) + sumBounds(orders.opening(), /* isOpening= */ true, account),
+                Money.MAX_CENTS + 1);
     }
 
-    /** Returns the sum of {@link #computeBound} over the live closes. */
-    public long sumBounds(PositionStore closing, int account) {
-        long sum = 0;
-        for (int entry = 0; entry < closing.getEntryCount(account); entry++) {
-            long lots = closing.getEntryLongLots(account, entry) + closing.getEntryShortLots(account, entry);
-            sum = Math.min(sum + computeBound(closing.getEntryContract(account, entry), lots), Money.MAX_CENTS + 1);
-        }
-        return sum;
+    /** Returns the limit of {@link #computeIncrease} for any closes and opening orders that add no unfrozen loss. */
+    public long computeMaxIncrease(PositionStore held, LiveOrders orders, int account) {
+        return Math.min(portfolio.computeOffsetMargin(held, account), Money.MAX_CENTS + 1)
+                + orders.losses().sumLossesBeyondMargin(account, portfolio);
     }
 
     /**
-     * Returns the largest increase that the live closes can cause, in cents. It is an upper bound if the {@link WorstCaseSearch} of
-     * a hedge reaches its limit, or if the gross margin would cap the requirement after the fills.
+     * Returns the largest sum of the requirement's increase and the unfrozen losses that fills of the live orders can cause, less the
+     * margin of the lots that they open, in cents. It is an upper bound if an opening order contributes, if the {@link WorstCaseSearch}
+     * of a hedge reaches its limit, if closes of one position differ in their loss, or if the gross margin would cap the requirement.
      */
-    public long computeIncrease(PositionStore held, PositionStore closing, int account) {
-        return computeIncrease(held, closing, noLots, account);
-    }
-
-    /** Also counts what the fills of {@code opening} can add beyond their margin. */
-    public long computeIncrease(PositionStore held, PositionStore closing, PositionStore opening, int account) {
-        if (opening.getEntryCount(account) == 0) {
-            return closing.getEntryCount(account) == 0
-                    ? 0
-                    : limitIncrease(searchGroups(held, closing, opening, account), held, closing, opening, account);
+    public long computeIncrease(PositionStore held, LiveOrders orders, int account) {
+        long increase = searchGroups(held, orders, account);
+        long openingExcess = sumOpeningExcess(held, orders, account);
+        if (openingExcess > 0 && isLargePortfolio(held, account)) {
+            increase = Math.min(increase + openingExcess, sumBounds(orders, account) + computeSlack(held, account));
+        } else {
+            increase += openingExcess;
         }
-        // A pair of offsetting lots puts a contract into the hedges that its opening orders can form, and changes no
-        // net lots.
-        scratchPositions.copyAccount(held, account, SCRATCH_ACCOUNT);
-        for (int entry = 0; entry < opening.getEntryCount(account); entry++) {
-            scratchPositions.addLots(SCRATCH_ACCOUNT, opening.getEntryContract(account, entry), true, 1);
-            scratchPositions.addLots(SCRATCH_ACCOUNT, opening.getEntryContract(account, entry), false, 1);
-        }
-        scratchCloses.copyAccount(closing, account, SCRATCH_ACCOUNT);
-        scratchOpenings.copyAccount(opening, account, SCRATCH_ACCOUNT);
-        return limitIncrease(
-                searchGroups(scratchPositions, scratchCloses, scratchOpenings, SCRATCH_ACCOUNT),
-                held,
-                closing,
-                opening,
-                account);
+        return (increase == 0 ? 0 : Math.min(increase, portfolio.computeOffsetMargin(held, account)))
+                + orders.losses().sumLossesBeyondMargin(account, portfolio);
     }
 
     /** Returns {@link #computeIncrease} with a further order of {@code lots}, which opens or closes the side {@code isLong}. */
     public long computeIncreaseWith(
             PositionStore held,
-            PositionStore closing,
-            PositionStore opening,
+            LiveOrders orders,
             int account,
             int contract,
             boolean isLong,
             boolean isOpening,
             long lots) {
-        (isOpening ? opening : closing).addLots(account, contract, isLong, lots);
-        long increase = computeIncrease(held, closing, opening, account);
-        (isOpening ? opening : closing).addLots(account, contract, isLong, -lots);
+        orders.addLots(account, contract, isLong, isOpening, lots);
+        long increase = computeIncrease(held, orders, account);
+        orders.addLots(account, contract, isLong, isOpening, -lots);
         return increase;
     }
 
-    /** Returns what a further close of {@code lots} adds to {@link #computeIncrease}. */
+    /** Returns what a further order of {@code lots} adds to {@link #computeIncrease}. */
     public long computeAddedIncrease(
-            PositionStore held, PositionStore closing, int account, int contract, boolean isLong, long lots) {
-        if (!isHedged(held, account, contract)) {
+            PositionStore held,
+            LiveOrders orders,
+            int account,
+            int contract,
+            boolean isLong,
+            boolean isOpening,
+            long lots) {
+        if (!canAddIncrease(held, orders, account, contract, isLong, isOpening, lots)) {
             return 0;
         }
-        long liveIncrease = computeIncrease(held, closing, account);
+        long liveIncrease = computeIncrease(held, orders, account);
         return Math.max(
-                0,
-                computeIncreaseWith(held, closing, noLots, account, contract, isLong, /* isOpening= */ false, lots)
-                        - liveIncrease);
+                0, computeIncreaseWith(held, orders, account, contract, isLong, isOpening, lots) - liveIncrease);
+    }
+
+    /** Returns false if a further order of {@code lots} needs nothing beyond its own freeze. It takes no search. */
+    public boolean canAddIncrease(
+            PositionStore held,
+            LiveOrders orders,
+            int account,
+            int contract,
+            boolean isLong,
+            boolean isOpening,
+            long lots) {
+        if (!isOpening && isHedged(held, account, contract)) {
+            return true;
+        }
+        orders.addLots(account, contract, isLong, isOpening, lots);
+        boolean hasExcess = false;
+        if (orders.opening().getEntryCount(account) > 0) {
+            indexOpenedPositions(held, orders, account);
+            hasExcess = computeOpeningExcess(orders, account, contract) > 0;
+        }
+        orders.addLots(account, contract, isLong, isOpening, -lots);
+        return hasExcess;
+    }
+
+    /** Bounds what the opening orders add beyond their margin after any fills of the closes, without a search. */
+    public long sumOpeningExcess(PositionStore held, LiveOrders orders, int account) {
+        int entryCount = orders.opening().getEntryCount(account);
+        if (entryCount == 0) {
+            return 0;
+        }
+        indexOpenedPositions(held, orders, account);
+        long excess = 0;
+        for (int entry = 0; entry < entryCount; entry++) {
+            int contract = orders.opening().getEntryContract(account, entry);
+            excess = Math.min(excess + computeOpeningExcess(orders, account, contract), Money.MAX_CENTS + 1);
+        }
+        return excess;
     }
 
     /** Returns false if closes of {@code contract} have no effect on {@link #computeIncrease}. */
@@ -185,11 +197,69 @@ public final class CloseCalculator {
         return isHedged(held, account, contract) && group.containsContract(otherContract);
     }
 
+    /** Returns the loss against the mark of a lot that closes the side {@code isLong} at {@code price}, beyond a tenth of its margin. */
+    public long computeExcessLoss(int contract, boolean isLong, long price) {
+        long loss = OffMarketLoss.computeLoss(
+                referenceData.getMarginTerms(contract), /* isBuy= */ !isLong, price, portfolio.getMark(contract));
+        return OffMarketLoss.computeClosingExcess(loss, portfolio.getLotMargin(contract));
+    }
+
     /**
-     * Returns the cents that a further close of {@code lots} at {@code price} freezes for each lot: its loss against the mark
-     * beyond the margin that it releases, whether it fills before or after the other closes.
+     * Returns the part of {@link #computeExcessLoss} that each lot of a further close need not freeze. That is what the lot releases
+     * beyond the tenth, whether it fills before or after the other closes. It is 0 if it would raise {@link #computeIncrease}.
      */
-    public long computeSecuredLoss(
+    public long computeUnfrozenLoss(
+            PositionStore held, LiveOrders orders, int account, int contract, boolean isLong, long lots, long price) {
+        return computeReplacedLoss(
+                held,
+                orders,
+                account,
+                contract,
+                isLong,
+                lots,
+                price,
+                /* ownLots= */ 0,
+                /* oldLots= */ 0,
+                /* oldLotLoss= */ 0);
+    }
+
+    /**
+     * Returns {@link #computeUnfrozenLoss} for a further version of a live close of {@code ownLots}, which has {@code oldLotLoss} for
+     * {@code oldLots}. Until the earlier versions have ended, the close counts with the larger loss for the larger number of lots.
+     */
+    public long computeReplacedLoss(
+            PositionStore held,
+            LiveOrders orders,
+            int account,
+            int contract,
+            boolean isLong,
+            long lots,
+            long price,
+            long ownLots,
+            long oldLots,
+            long oldLotLoss) {
+        PositionStore closing = orders.closing();
+        closing.addLots(account, contract, isLong, -ownLots);
+        long lotLoss = computeReleasedLoss(held, closing, account, contract, isLong, lots, price);
+        closing.addLots(account, contract, isLong, Math.max(lots, ownLots));
+        long countedLotLoss = lots <= oldLots ? Math.min(lotLoss, oldLotLoss) : 0;
+        boolean isCovered = lotLoss == countedLotLoss
+                || coversLoss(
+                        held,
+                        orders,
+                        account,
+                        contract,
+                        isLong,
+                        Math.max(lots, oldLots),
+                        Math.max(lotLoss, oldLotLoss),
+                        oldLots,
+                        oldLotLoss);
+        closing.addLots(account, contract, isLong, ownLots - Math.max(lots, ownLots));
+        return isCovered ? lotLoss : countedLotLoss;
+    }
+
+    /** Returns {@link #computeUnfrozenLoss} regardless of its effect on {@link #computeIncrease}. */
+    public long computeReleasedLoss(
             PositionStore held,
             PositionStore closing,
             int account,
@@ -197,14 +267,39 @@ public final class CloseCalculator {
             boolean isLong,
             long lots,
             long price) {
-        long loss = OffMarketLoss.computeLoss(
-                referenceData.getMarginTerms(contract), /* isBuy= */ !isLong, price, portfolio.getMark(contract));
-        long excess = OffMarketLoss.computeClosingExcess(loss, portfolio.getLotMargin(contract));
+        long excess = computeExcessLoss(contract, isLong, price);
         if (excess == 0) {
             return 0;
         }
-        long release = computeRelease(held, closing, account, contract, isLong, lots);
-        return Math.max(0, Math.min(excess, loss - Math.max(0, release) / lots));
+        long lotMargin = portfolio.getLotMargin(contract);
+        long lotRelease = Math.max(0, computeRelease(held, closing, account, contract, isLong, lots)) / lots;
+        return Math.min(Math.min(excess, lotMargin), OffMarketLoss.computeClosingExcess(lotRelease, lotMargin));
+    }
+
+    /**
+     * Returns whether {@link #computeIncrease} stays the same if a live close has {@code lotLoss} unfrozen for {@code lots}, in place of
+     * {@code oldLotLoss} for {@code oldLots}.
+     */
+    private boolean coversLoss(
+            PositionStore held,
+            LiveOrders orders,
+            int account,
+            int contract,
+            boolean isLong,
+            long lots,
+            long lotLoss,
+            long oldLots,
+            long oldLotLoss) {
+        if (lotLoss <= portfolio.getLotMargin(contract) && !isHedged(held, account, contract)) {
+            return true;
+        }
+        UnfrozenLosses losses = orders.losses();
+        losses.addLots(account, contract, isLong, oldLotLoss, -oldLots);
+        losses.addLots(account, contract, isLong, lotLoss, lots);
+        long increase = computeIncrease(held, orders, account);
+        losses.addLots(account, contract, isLong, lotLoss, -lots);
+        losses.addLots(account, contract, isLong, oldLotLoss, oldLots);
+        return increase == 0 || increase <= computeIncrease(held, orders, account);
     }
 
     /** Returns the least by which a further close of {@code lots} lowers the requirement, before or after the other closes. */
@@ -221,30 +316,62 @@ public final class CloseCalculator {
         return release;
     }
 
-    private long searchGroups(PositionStore held, PositionStore closing, PositionStore opening, int account) {
+    private long searchGroups(PositionStore held, LiveOrders orders, int account) {
+        int entryCount = orders.closing().getEntryCount(account);
+        if (entryCount == 0) {
+            return 0;
+        }
         group.indexPositions(held, account);
         long increase = 0;
-        isExact = true;
-        int closingCount = closing.getEntryCount(account);
-        for (int entry = 0; entry < closingCount + opening.getEntryCount(account); entry++) {
-            int contract = entry < closingCount
-                    ? closing.getEntryContract(account, entry)
-                    : opening.getEntryContract(account, entry - closingCount);
-            if (group.selectGroup(contract)) {
-                long groupIncrease = search.computeIncrease(group, held, closing, opening, account);
-                increase += Math.min(groupIncrease, Long.MAX_VALUE - increase);
-                isExact &= search.isExact();
+        boolean isExact = true;
+        for (int entry = 0; entry < entryCount; entry++) {
+            if (group.selectGroup(orders.closing().getEntryContract(account, entry))) {
+                long groupIncrease = search.computeIncrease(group, held, orders, account);
+                if (!search.isExact()) {
+                    isExact = false;
+                    hedgeBounds.loadGroup(held, account, /* includesOpening= */ false, orders, account);
+                    groupIncrease = Math.min(groupIncrease, hedgeBounds.computeClosingIncrease());
+                }
+                increase += Math.min(groupIncrease, Money.MAX_CENTS + 1 - increase);
             }
         }
-        return increase;
+        return isExact ? increase : Math.min(increase, sumClosingBounds(orders, account) + computeSlack(held, account));
     }
 
-    private long limitIncrease(
-            long increase, PositionStore held, PositionStore closing, PositionStore opening, int account) {
-        long bound = isExact
-                ? increase
-                : Math.min(increase, sumBounds(closing, opening, account) + computeSlack(held, account));
-        return bound == 0 ? 0 : Math.min(bound, portfolio.computeOffsetMargin(held, account));
+    /** Follows {@link #indexOpenedPositions}. Returns 0 for a group that was selected before. */
+    private long computeOpeningExcess(LiveOrders orders, int account, int contract) {
+        if (!group.selectGroup(contract)) {
+            return 0;
+        }
+        hedgeBounds.loadGroup(scratchPositions, SCRATCH_ACCOUNT, /* includesOpening= */ true, orders, account);
+        return hedgeBounds.computeOpeningExcess();
+    }
+
+    /** Indexes the positions as if all opening orders had filled, so that a group has every hedge that they can form. */
+    private void indexOpenedPositions(PositionStore held, LiveOrders orders, int account) {
+        PositionStore opening = orders.opening();
+        scratchPositions.copyAccount(held, account, SCRATCH_ACCOUNT);
+        for (int entry = 0; entry < opening.getEntryCount(account); entry++) {
+            int contract = opening.getEntryContract(account, entry);
+            scratchPositions.addLots(SCRATCH_ACCOUNT, contract, true, opening.getEntryLongLots(account, entry));
+            scratchPositions.addLots(SCRATCH_ACCOUNT, contract, false, opening.getEntryShortLots(account, entry));
+        }
+        group.indexPositions(scratchPositions, SCRATCH_ACCOUNT);
+    }
+
+    private long sumClosingBounds(LiveOrders orders, int account) {
+        return sumBounds(orders.closing(), /* isOpening= */ false, account)
+                + orders.losses().sumLosses(account);
+    }
+
+    private long sumBounds(PositionStore orderLots, boolean isOpening, int account) {
+        long sum = 0;
+        for (int entry = 0; entry < orderLots.getEntryCount(account); entry++) {
+            long lots = orderLots.getEntryLongLots(account, entry) + orderLots.getEntryShortLots(account, entry);
+            long bound = computeUnfrozenBound(orderLots.getEntryContract(account, entry), isOpening, lots);
+            sum = Math.min(sum + bound, Money.MAX_CENTS + 1);
+        }
+        return sum;
     }
 
     private long computeRequirementWithout(int contract, boolean isLong, long lots, int outcome) {

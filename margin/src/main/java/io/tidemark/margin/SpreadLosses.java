@@ -5,27 +5,22 @@ package io.tidemark.margin;
  * {@link CloseBounds}. Not thread-safe.
  */
 final class SpreadLosses {
-    /** Of a loss for each unit of delta, from the rounding of doubles. */
-    private static final double MAX_ERROR_CENTS = 0.001;
-
     // By product, in cents for each unit of delta.
-    private final long[] calendarCharges;
     private final double[] unitMargins;
     private final double[] enlargementLosses;
     private final double[] reductionLosses;
 
     private double roundingSlack;
 
-    /** The caller owns {@code unitMargins}. */
-    SpreadLosses(long[] calendarCharges, double[] unitMargins) {
-        this.calendarCharges = calendarCharges;
-        this.unitMargins = unitMargins;
-        enlargementLosses = new double[unitMargins.length];
-        reductionLosses = new double[unitMargins.length];
+    SpreadLosses(int productCount) {
+        unitMargins = new double[productCount];
+        enlargementLosses = new double[productCount];
+        reductionLosses = new double[productCount];
     }
 
     /** Must be called for each product of a new sequence. */
-    void clearProduct(int product) {
+    void clearProduct(int product, double unitMargin) {
+        unitMargins[product] = unitMargin;
         enlargementLosses[product] = 0;
         reductionLosses[product] = 0;
         roundingSlack = 0;
@@ -39,19 +34,9 @@ final class SpreadLosses {
         return reductionLosses[product];
     }
 
+    /** Returns the width of the interval by which whole counts can change the credit. */
     double getRoundingSlack() {
         return roundingSlack;
-    }
-
-    /** Returns whether a lot that moves the delta of {@code product} away from 0 can add more than its margin. */
-    boolean isEnlargementCostly(int product) {
-        return enlargementLosses[product] > MAX_ERROR_CENTS;
-    }
-
-    /** Returns whether a lot in any direction can add more than its margin. */
-    boolean canExceedLotMargin(int product) {
-        return isEnlargementCostly(product)
-                || reductionLosses[product] + calendarCharges[product] > 2 * unitMargins[product] + MAX_ERROR_CENTS;
     }
 
     double computeMargin(Spread spread) {
@@ -71,8 +56,7 @@ final class SpreadLosses {
         double usedLossA = ratioA * reductionLosses[productA];
         double usedLossB = ratioB * reductionLosses[productB];
         double maxFraction = 1 - 1 / Math.max(ratioA, ratioB);
-        // Each leg's credit is also rounded down to a cent.
-        roundingSlack += maxFraction * (freedLossA + freedLossB + Math.max(credit, usedLossA + usedLossB)) + 2;
+        roundingSlack += maxFraction * (freedLossA + freedLossB + Math.max(credit, usedLossA + usedLossB));
         reductionLosses[productA] = Math.max(reductionLosses[productA], (freedLossB + credit) / ratioA);
         reductionLosses[productB] = Math.max(reductionLosses[productB], (freedLossA + credit) / ratioB);
         enlargementLosses[productA] = Math.max(enlargementLosses[productA], (usedLossB - credit) / ratioA);

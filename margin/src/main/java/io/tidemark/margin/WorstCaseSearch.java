@@ -5,9 +5,9 @@ import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 import java.util.Arrays;
 
 /**
- * Bounds how far any full or partial fills of its live orders can raise the net requirement of one {@link HedgeGroup}, by a best-first
- * branch and bound. A <em>node</em> has an interval of net lots for each <em>leg</em>, which is a contract with a live order. A lot
- * that an opening order fills counts less its margin, which that order has frozen. The
+ * Bounds how far any full or partial fills of its live closes can raise the net requirement of one {@link HedgeGroup}, by a best-first
+ * branch and bound. A <em>node</em> has an interval of net lots for each <em>leg</em>, which is a contract with a live close. A filled lot
+ * also counts its {@linkplain UnfrozenLosses unfrozen loss}, up to its margin. The
  * result is never too low, and it is exact if the search ends within its limit of splits. It allocates nothing. Not thread-safe.
  */
 final class WorstCaseSearch {
@@ -24,11 +24,10 @@ final class WorstCaseSearch {
 
     private final PortfolioTerms terms;
     private final PortfolioCalculator portfolio;
-    private final CloseBounds bounds;
     private final ProductTotals totals;
     private final CreditFractions creditFractions;
 
-    // By product of the group. The totals are of the contracts without a live order.
+    // By product of the group. The totals are of the contracts without a live close.
     private final int[] firstLegs;
     private final long[] calendarCharges;
     private final long[] fixedScans;
@@ -41,9 +40,15 @@ final class WorstCaseSearch {
     private final int[] weights;
     private final long[] netLots;
 
-    // By leg, the interval that the closes reach alone.
+    // By leg: the interval of the first node.
     private final long[] minClosedLots;
     private final long[] maxClosedLots;
+
+    // By leg, the unfrozen losses of the closes that sell and that buy: the highest of a lot, and the sum.
+    private final long[] maxSellLosses;
+    private final long[] maxBuyLosses;
+    private final long[] totalSellLosses;
+    private final long[] totalBuyLosses;
 
     private int legCount;
 
@@ -55,8 +60,7 @@ final class WorstCaseSearch {
     private long grossCents;
     private boolean isExact;
 
-    WorstCaseSearch(PortfolioTerms terms, PortfolioCalculator portfolio, CloseBounds bounds) {
-        this.bounds = bounds;
+    WorstCaseSearch(PortfolioTerms terms, PortfolioCalculator portfolio) {
         this.terms = terms;
         this.portfolio = portfolio;
         int maxProductCount = terms.calendarCharges.length;
@@ -73,14 +77,17 @@ final class WorstCaseSearch {
         netLots = new long[maxLegCount];
         minClosedLots = new long[maxLegCount];
         maxClosedLots = new long[maxLegCount];
+        maxSellLosses = new long[maxLegCount];
+        maxBuyLosses = new long[maxLegCount];
+        totalSellLosses = new long[maxLegCount];
+        totalBuyLosses = new long[maxLegCount];
         minLots = new long[maxLegCount + MAX_WORK];
         maxLots = new long[maxLegCount + MAX_WORK];
     }
 
     /** Returns the bound in cents for the selected {@code group} of {@code account}. */
-    long computeIncrease(
-            HedgeGroup group, PositionStore held, PositionStore closing, PositionStore opening, int account) {
-        loadGroup(group, held, closing, opening, account);
+    long computeIncrease(HedgeGroup group, PositionStore held, LiveOrders orders, int account) {
+        loadGroup(group, held, orders, account);
         isExact = true;
         // A gross margin that overflows makes the requirement the largest long, which no close raises.
         if (Arrays.equals(minLots, 0, legCount, maxLots, 0, legCount) || grossCents == Long.MAX_VALUE) {
@@ -98,7 +105,7 @@ final class WorstCaseSearch {
     private long searchWorstRequirement(long current) {
         int groupSize = legCount + productCount;
         int maxSplitCount = groupSize > MAX_SPLIT_GROUP_SIZE ? 0 : Math.min(MAX_SPLIT_COUNT, MAX_WORK / groupSize);
-        long worst = Math.max(current, Math.max(computeRequirement(minLots, 0), computeRequirement(maxLots, 0)));
+        long worst = Math.max(current, Math.max(computeCost(minLots, 0), computeCost(maxLots, 0)));
         nodeBounds[0] = computeBound(0);
         for (int nodeCount = 1; ; nodeCount++) {
             int node = 0;
@@ -145,7 +152,7 @@ final class WorstCaseSearch {
     private long computeBound(int node) {
         int start = node * legCount;
         if (Arrays.equals(minLots, start, start + legCount, maxLots, start, start + legCount)) {
-            return computeRequirement(minLots, node);
+            return computeCost(minLots, node);
         }
         for (int index = 0; index < productCount; index++) {
             creditFractions.setDeltas(index, sumDelta(index, minLots, start), sumDelta(index, maxLots, start));
@@ -162,7 +169,7 @@ final class WorstCaseSearch {
 
     /**
      * Bounds the signed scan times {@code scanFactor}, plus the calendar charge. That charge is at most the charge of either side's
-     * delta. Each of those two sums has one term for each leg, which is convex between the ends of the closes' interval.
+     * delta. Each of those two sums has one term for each leg, which is convex except where a loss reaches its sum.
      */
     private double computeProductBound(int index, int start, double scanFactor) {
         double charge = calendarCharges[index];
@@ -176,46 +183,59 @@ final class WorstCaseSearch {
     }
 
     private double computeLegBound(int leg, int start, double scanFactor, double charge, int chargedSign) {
-        long min = minLots[start + leg];
-        long max = maxLots[start + leg];
+        double min = minLots[start + leg];
+        double max = maxLots[start + leg];
         double bound = Math.max(
                 computeLegTerm(leg, min, scanFactor, charge, chargedSign),
                 computeLegTerm(leg, max, scanFactor, charge, chargedSign));
-        if (min < minClosedLots[leg] && minClosedLots[leg] < max) {
-            bound = Math.max(bound, computeLegTerm(leg, minClosedLots[leg], scanFactor, charge, chargedSign));
+        if (maxSellLosses[leg] > 0) {
+            double net = maxClosedLots[leg] - (double) totalSellLosses[leg] / maxSellLosses[leg];
+            bound = Math.max(
+                    bound, computeLegTerm(leg, Math.max(min, Math.min(net, max)), scanFactor, charge, chargedSign));
         }
-        if (min < maxClosedLots[leg] && maxClosedLots[leg] < max) {
-            bound = Math.max(bound, computeLegTerm(leg, maxClosedLots[leg], scanFactor, charge, chargedSign));
+        if (maxBuyLosses[leg] > 0) {
+            double net = minClosedLots[leg] + (double) totalBuyLosses[leg] / maxBuyLosses[leg];
+            bound = Math.max(
+                    bound, computeLegTerm(leg, Math.max(min, Math.min(net, max)), scanFactor, charge, chargedSign));
         }
         return bound;
     }
 
-    private double computeLegTerm(int leg, long net, double scanFactor, double charge, int chargedSign) {
-        return (scanFactor * net - countOpenedLots(leg, net)) * lotMargins[leg]
-                + charge * weights[leg] * Math.max(0, chargedSign * net);
+    private double computeLegTerm(int leg, double net, double scanFactor, double charge, int chargedSign) {
+        double term = scanFactor * net * lotMargins[leg] + charge * weights[leg] * Math.max(0, chargedSign * net);
+        return (maxSellLosses[leg] | maxBuyLosses[leg]) == 0
+                ? term
+                : term
+                        + Math.min((double) totalSellLosses[leg], (maxClosedLots[leg] - net) * maxSellLosses[leg])
+                        + Math.min((double) totalBuyLosses[leg], (net - minClosedLots[leg]) * maxBuyLosses[leg]);
     }
 
-    /** Returns the net requirement less the margin of the opened lots, if the legs have the lots of {@code node} in {@code lots}. */
+    /** Returns {@link #computeRequirement} plus the losses, which are highest if the closes of both sides fill as far as they can. */
+    private long computeCost(long[] lots, int node) {
+        long cents = computeRequirement(lots, node);
+        for (int leg = 0; leg < legCount; leg++) {
+            long net = lots[node * legCount + leg];
+            long lossCents = Math.min(totalSellLosses[leg], (maxClosedLots[leg] - net) * maxSellLosses[leg])
+                    + Math.min(totalBuyLosses[leg], (net - minClosedLots[leg]) * maxBuyLosses[leg]);
+            cents += Math.min(lossCents, Long.MAX_VALUE - cents);
+        }
+        return cents;
+    }
+
+    /** Returns the net requirement if the legs have the lots of {@code node} in {@code lots}. */
     private long computeRequirement(long[] lots, int node) {
-        long frozenCents = 0;
         for (int index = 0; index < productCount; index++) {
             totals.setNetTotals(index, fixedScans[index], fixedLongDeltas[index], fixedShortDeltas[index]);
             for (int leg = firstLegs[index]; leg < firstLegs[index + 1]; leg++) {
                 long net = lots[node * legCount + leg];
-                frozenCents += countOpenedLots(leg, net) * lotMargins[leg];
                 totals.addPosition(
                         index, /* variant= */ 0, Math.max(0, net), Math.max(0, -net), lotMargins[leg], weights[leg]);
             }
         }
-        return totals.computeNetRequirement() - frozenCents;
+        return totals.computeNetRequirement();
     }
 
-    private long countOpenedLots(int leg, long net) {
-        return Math.max(0, Math.max(minClosedLots[leg] - net, net - maxClosedLots[leg]));
-    }
-
-    private void loadGroup(
-            HedgeGroup group, PositionStore held, PositionStore closing, PositionStore opening, int account) {
+    private void loadGroup(HedgeGroup group, PositionStore held, LiveOrders orders, int account) {
         totals.clearProducts();
         productCount = group.getProductCount();
         legCount = 0;
@@ -227,32 +247,11 @@ final class WorstCaseSearch {
             fixedLongDeltas[index] = 0;
             fixedShortDeltas[index] = 0;
             for (int entry = group.getFirstEntry(index); entry != NO_ENTRY; entry = group.getNextEntry(entry)) {
-                loadPosition(index, held, closing, opening, account, entry);
+                loadPosition(index, held, orders, account, entry);
             }
             firstLegs[index + 1] = legCount;
         }
         totals.findSpreads();
-        if (opening.getEntryCount(account) > 0) {
-            SpreadLosses losses = bounds.computeGroupLosses(group, totals);
-            for (int index = 0; index < productCount; index++) {
-                if (!losses.isEnlargementCostly(group.getProduct(index))) {
-                    excludeCoveredLots(index, losses.canExceedLotMargin(group.getProduct(index)));
-                }
-            }
-        }
-    }
-
-    /**
-     * Leaves out the opening lots that their margin covers: those that move the product's delta away from 0 after any other fills,
-     * and all unless {@code isReductionCostly}.
-     */
-    private void excludeCoveredLots(int index, boolean isReductionCostly) {
-        long shortDelta = isReductionCostly ? Math.max(0, -sumDelta(index, minLots, /* start= */ 0)) : 0;
-        long longDelta = isReductionCostly ? Math.max(0, sumDelta(index, maxLots, /* start= */ 0)) : 0;
-        for (int leg = firstLegs[index]; leg < firstLegs[index + 1]; leg++) {
-            maxLots[leg] = Math.min(maxLots[leg], maxClosedLots[leg] - Math.floorDiv(-shortDelta, weights[leg]));
-            minLots[leg] = Math.max(minLots[leg], minClosedLots[leg] + Math.floorDiv(-longDelta, weights[leg]));
-        }
     }
 
     private long sumDelta(int index, long[] lots, int start) {
@@ -263,20 +262,17 @@ final class WorstCaseSearch {
         return delta;
     }
 
-    private void loadPosition(
-            int index, PositionStore held, PositionStore closing, PositionStore opening, int account, int entry) {
+    private void loadPosition(int index, PositionStore held, LiveOrders orders, int account, int entry) {
         int contract = held.getEntryContract(account, entry);
         long longLots = held.getEntryLongLots(account, entry);
         long shortLots = held.getEntryShortLots(account, entry);
         long net = longLots - shortLots;
         long lotMargin = portfolio.getLotMargin(contract);
         int weight = terms.weights[contract];
-        long openingLots = opening.getLots(account, contract, /* longSide= */ true)
-                + opening.getLots(account, contract, /* longSide= */ false);
-        grossCents += Math.min(
-                MarginMath.multiplySaturated(longLots + shortLots + openingLots, lotMargin),
-                Long.MAX_VALUE - grossCents);
-        if (closing.findEntry(account, contract) < 0 && opening.findEntry(account, contract) < 0) {
+        grossCents +=
+                Math.min(MarginMath.multiplySaturated(longLots + shortLots, lotMargin), Long.MAX_VALUE - grossCents);
+        int closingEntry = orders.closing().findEntry(account, contract);
+        if (closingEntry < 0) {
             fixedScans[index] += net * lotMargin;
             fixedLongDeltas[index] += Math.max(0, net) * weight;
             fixedShortDeltas[index] += Math.max(0, -net) * weight;
@@ -284,10 +280,15 @@ final class WorstCaseSearch {
             lotMargins[legCount] = lotMargin;
             weights[legCount] = weight;
             netLots[legCount] = net;
-            minClosedLots[legCount] = net - closing.getLots(account, contract, /* longSide= */ true);
-            maxClosedLots[legCount] = net + closing.getLots(account, contract, /* longSide= */ false);
-            minLots[legCount] = minClosedLots[legCount] - opening.getLots(account, contract, /* longSide= */ false);
-            maxLots[legCount] = maxClosedLots[legCount] + opening.getLots(account, contract, /* longSide= */ true);
+            minClosedLots[legCount] = net - orders.closing().getEntryLongLots(account, closingEntry);
+            maxClosedLots[legCount] = net + orders.closing().getEntryShortLots(account, closingEntry);
+            minLots[legCount] = minClosedLots[legCount];
+            maxLots[legCount] = maxClosedLots[legCount];
+            UnfrozenLosses losses = orders.losses();
+            maxSellLosses[legCount] = Math.min(losses.getMaxLotLoss(account, contract, /* isLong= */ true), lotMargin);
+            maxBuyLosses[legCount] = Math.min(losses.getMaxLotLoss(account, contract, /* isLong= */ false), lotMargin);
+            totalSellLosses[legCount] = losses.sumSideLosses(account, contract, /* isLong= */ true, lotMargin);
+            totalBuyLosses[legCount] = losses.sumSideLosses(account, contract, /* isLong= */ false, lotMargin);
             legCount++;
         }
     }

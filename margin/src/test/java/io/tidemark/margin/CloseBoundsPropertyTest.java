@@ -2,6 +2,8 @@ package io.tidemark.margin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -9,6 +11,8 @@ import org.junit.jupiter.api.Test;
 class CloseBoundsPropertyTest {
     private static final int TRIAL_COUNT = Integer.getInteger("seedCount", 3_000);
     private static final int ACCOUNT = 0;
+
+    private record LiveOrder(int contract, boolean isLong, boolean isOpening, int lots, long lotLoss) {}
 
     private static final class Trial {
         final SplittableRandom random;
@@ -111,13 +115,14 @@ class CloseBoundsPropertyTest {
     void boundsAndOneSlackCoverTheSearch() {
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {
             var trial = new Trial(seed, 2 + seed % 6);
-            var closing = new PositionStore();
+            var orders = LiveOrders.createEmpty();
+            PositionStore closing = orders.closing();
             for (int close = 0; close < 4; close++) {
                 addClose(trial, closing, trial.random.nextInt(trial.data.getContractCount()));
 
-                assertThat(trial.calculator.computeIncrease(trial.held, closing, ACCOUNT))
+                assertThat(trial.calculator.computeIncrease(trial.held, orders, ACCOUNT))
                         .as("seed %d", seed)
-                        .isLessThanOrEqualTo(trial.calculator.sumBounds(closing, ACCOUNT)
+                        .isLessThanOrEqualTo(trial.calculator.sumBounds(orders, ACCOUNT)
                                 + trial.calculator.computeSlack(trial.held, ACCOUNT));
             }
         }
@@ -129,7 +134,8 @@ class CloseBoundsPropertyTest {
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {
             boolean hasHighCharges = seed % 3 == 0;
             var trial = new Trial(seed, 1 + seed % 7, hasHighCharges ? 500 : 3);
-            var closing = new PositionStore();
+            var orders = LiveOrders.createEmpty();
+            PositionStore closing = orders.closing();
             for (int close = trial.random.nextInt(4); close >= 0; close--) {
                 int contract = trial.random.nextInt(trial.data.getContractCount());
                 boolean isLong = trial.random.nextBoolean();
@@ -138,7 +144,7 @@ class CloseBoundsPropertyTest {
                 closing.addLots(ACCOUNT, contract, isLong, lots);
             }
             long expected = computeWorstRequirement(trial, closing, 0) - trial.computeRequirement();
-            long actual = trial.calculator.computeIncrease(trial.held, closing, ACCOUNT);
+            long actual = trial.calculator.computeIncrease(trial.held, orders, ACCOUNT);
 
             assertThat(actual)
                     .as("seed %d", seed)
@@ -149,35 +155,46 @@ class CloseBoundsPropertyTest {
         }
     }
 
-    /** The search leaves out what only the rounding of counts and the skew add, which the slack covers. Between months of unequal margin, the
-     * calendar charge of the lots that the skew equals comes on top. */
     @Test
-    void searchCoversWhatOpeningOrdersAddBeyondTheirMargin() {
-        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+    void increaseCoversAllFillsOfOpeningOrdersAndClosesWithLosses() {
+        for (int seed = 0; seed < 3 * TRIAL_COUNT; seed++) {
             var trial = new Trial(seed, 1 + seed % 7, seed % 3 == 0 ? 500 : 3);
-            var opening = new PositionStore();
-            int[] contracts =
-                    trial.random.ints(3, 0, trial.data.getContractCount()).toArray();
-            int[] signedLots = trial.random.ints(3, -2_000, 2_000).toArray();
-            long slack = trial.calculator.computeSlack(trial.held, ACCOUNT);
-            for (int order = 0; order < contracts.length; order++) {
-                slack += trial.calculator.computeAddedSlack(contracts[order], Math.abs(signedLots[order]));
-                if (trial.calculator.canExceedLotMargin(contracts[order])) {
-                    opening.addLots(ACCOUNT, contracts[order], signedLots[order] > 0, Math.abs(signedLots[order]));
+            var orders = LiveOrders.createEmpty();
+            List<LiveOrder> liveOrders = drawOrders(trial, orders, /* maxLots= */ seed % 2 == 0 ? 8 : 2_000);
+            long expected = computeWorstCost(trial, liveOrders) - trial.computeRequirement();
+
+            assertThat(trial.calculator.computeIncrease(trial.held, orders, ACCOUNT))
+                    .as("seed %d", seed)
+                    .isGreaterThanOrEqualTo(expected);
+            assertThat(trial.calculator.sumBounds(orders, ACCOUNT) + trial.calculator.computeSlack(trial.held, ACCOUNT))
+                    .as("estimate of seed %d", seed)
+                    .isGreaterThanOrEqualTo(expected);
+        }
+    }
+
+    /** The calculator uses this bound only beyond the limit of its search, so the other properties rarely reach it. */
+    @Test
+    void closedFormCoversAllFillsOfClosesWithLosses() {
+        for (int seed = 0; seed < 3 * TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, 1 + seed % 7);
+            var orders = LiveOrders.createEmpty();
+            List<LiveOrder> closes = drawOrders(trial, orders, /* maxLots= */ seed % 2 == 0 ? 8 : 2_000).stream()
+                    .filter(order -> !order.isOpening())
+                    .toList();
+            var group = new HedgeGroup(trial.data.portfolioTerms);
+            var bounds = new HedgeBounds(trial.data.portfolioTerms, trial.portfolio, group);
+            group.indexPositions(trial.held, ACCOUNT);
+            long bound = orders.losses().sumLossesBeyondMargin(ACCOUNT, trial.portfolio);
+            for (LiveOrder close : closes) {
+                if (group.selectGroup(close.contract())) {
+                    bounds.loadGroup(trial.held, ACCOUNT, /* includesOpening= */ false, orders, ACCOUNT);
+                    bound += bounds.computeClosingIncrease();
                 }
             }
-            long fundedCents = trial.computeRequirement()
-                    + trial.calculator.computeIncrease(trial.held, new PositionStore(), opening, ACCOUNT);
 
-            for (int order = 0; order < contracts.length; order++) {
-                int lots = trial.random.nextInt(Math.abs(signedLots[order]) + 1);
-                trial.held.addLots(ACCOUNT, contracts[order], signedLots[order] > 0, lots);
-                fundedCents += lots * trial.portfolio.getLotMargin(contracts[order]);
-
-                assertThat(trial.computeRequirement())
-                        .as("seed %d", seed)
-                        .isLessThanOrEqualTo(fundedCents + 2 * slack + computeSkewCharge(trial));
-            }
+            assertThat(bound)
+                    .as("seed %d", seed)
+                    .isGreaterThanOrEqualTo(computeWorstCost(trial, closes) - trial.computeRequirement());
         }
     }
 
@@ -203,16 +220,49 @@ class CloseBoundsPropertyTest {
                 .isLessThan(4_200_00);
     }
 
-    private static long computeSkewCharge(Trial trial) {
-        long cents = 0;
+    /** Adds the orders to {@code orders}, and the lots of the closes to the trial's positions. */
+    private static List<LiveOrder> drawOrders(Trial trial, LiveOrders orders, int maxLots) {
+        List<LiveOrder> liveOrders = new ArrayList<>();
         for (int contract = 0; contract < trial.data.getContractCount(); contract++) {
-            Contract terms = trial.data.getContract(contract);
-            long netLots = trial.held.getLots(ACCOUNT, contract, true) - trial.held.getLots(ACCOUNT, contract, false);
-            cents += Math.abs(netLots)
-                    * terms.weight()
-                    * trial.data.getProduct(terms.product()).calendarChargeCents();
+            for (boolean isLong : new boolean[] {true, false}) {
+                long lots = trial.held.getLots(ACCOUNT, contract, isLong);
+                trial.held.addLots(ACCOUNT, contract, isLong, trial.random.nextInt(3) == 0 ? -lots : 0);
+            }
         }
-        return cents * trial.markRange / (100 - trial.markRange);
+        for (int count = trial.random.nextInt(1, 4); count > 0; count--) {
+            int contract = trial.random.nextInt(trial.data.getContractCount());
+            boolean isLong = trial.random.nextBoolean();
+            boolean isOpening = trial.random.nextBoolean();
+            int lots = trial.random.nextInt(1, maxLots);
+            long lotLoss = isOpening || trial.random.nextBoolean()
+                    ? 0
+                    : trial.random.nextLong(trial.portfolio.getLotMargin(contract) * 5 / 4);
+            liveOrders.add(new LiveOrder(contract, isLong, isOpening, lots, lotLoss));
+            trial.held.addLots(ACCOUNT, contract, isLong, isOpening ? 0 : lots);
+            orders.addLots(ACCOUNT, contract, isLong, isOpening, lots);
+            orders.losses().addLots(ACCOUNT, contract, isLong, lotLoss, lots);
+        }
+        return liveOrders;
+    }
+
+    /** Returns the worst requirement plus the losses, less the opened margin. It samples the fills of an order of over 8 lots. */
+    private static long computeWorstCost(Trial trial, List<LiveOrder> liveOrders) {
+        if (liveOrders.isEmpty()) {
+            return trial.computeRequirement();
+        }
+        LiveOrder order = liveOrders.get(0);
+        long lotCost = order.isOpening() ? -trial.portfolio.getLotMargin(order.contract()) : order.lotLoss();
+        long worst = Long.MIN_VALUE;
+        for (int sample = 0; sample <= Math.min(8, order.lots()); sample++) {
+            int lots = order.lots() <= 8 || sample < 3
+                    ? sample
+                    : sample == 3 ? order.lots() : trial.random.nextInt(order.lots());
+            int change = order.isOpening() ? lots : -lots;
+            trial.held.addLots(ACCOUNT, order.contract(), order.isLong(), change);
+            worst = Math.max(worst, computeWorstCost(trial, liveOrders.subList(1, liveOrders.size())) + lots * lotCost);
+            trial.held.addLots(ACCOUNT, order.contract(), order.isLong(), -change);
+        }
+        return worst;
     }
 
     /** Tries each number of filled lots for the sides from {@code side} on. Each entry of {@code closing} has two sides. */

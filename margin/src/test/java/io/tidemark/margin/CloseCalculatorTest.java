@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every lot margin is 100.00. Each product has two contracts, and a spread of 70% with the next product. */
 class CloseCalculatorTest {
@@ -19,7 +18,8 @@ class CloseCalculatorTest {
     private final PortfolioCalculator portfolio = new PortfolioCalculator(referenceData);
     private final CloseCalculator calculator = new CloseCalculator(referenceData, portfolio);
     private final PositionStore held = new PositionStore();
-    private final PositionStore closing = new PositionStore();
+    private final LiveOrders orders = LiveOrders.createEmpty();
+    private final PositionStore closing = orders.closing();
 
     private record Close(int contract, boolean isLong, long lots) {}
 
@@ -74,9 +74,6 @@ class CloseCalculatorTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B118: the search ends with a bound above 0 where the requirement is constant",
-            withExceptions = AssertionError.class)
     void largeCloseThatLeavesTheRequirementConstantNeedsNothing() {
         ReferenceDataBuilder builder = ReferenceData.builder();
         for (String name : List.of("X", "Y")) {
@@ -91,18 +88,62 @@ class CloseCalculatorTest {
         held.addLots(0, 1, SHORT, 5_000);
         closing.addLots(0, 0, LONG, 5_000);
 
-        assertThat(new CloseCalculator(data, new PortfolioCalculator(data)).computeIncrease(held, closing, 0))
+        assertThat(new CloseCalculator(data, new PortfolioCalculator(data)).computeIncrease(held, orders, 0))
                 .isZero();
     }
 
     @Test
-    void hedgeOfVeryManyProductsIsBoundedWithoutItsCredits() {
+    void releasedMarginThatSecuresALossOffsetsNoOtherClose() {
+        held.addLots(0, 0, LONG, 100);
+        held.addLots(0, 0, SHORT, 50);
+        addClose(0, LONG, 50);
+        orders.losses().addLots(0, 0, LONG, 90_00, 50);
+
+        assertThat(calculator.computeIncrease(held, orders, 0)).isZero();
+        assertThat(addClose(0, LONG, 5)).isZero();
+        assertThat(addClose(0, LONG, 45)).isEqualTo(4500_00);
+    }
+
+    @Test
+    void lossBeyondTheLotMarginCountsWithoutAHedge() {
+        held.addLots(0, 0, LONG, 10);
+        addClose(0, LONG, 10);
+        orders.losses().addLots(0, 0, LONG, 90_00, 10);
+
+        portfolio.setMark(0, Prices.parse("80"));
+
+        assertThat(calculator.computeIncrease(held, orders, 0)).isEqualTo(100_00);
+    }
+
+    @Test
+    void openingOrderThatCanUndoNoSpreadAddsNothing() {
+        portfolio.setMark(1, Prices.parse("101"));
+        portfolio.setMark(3, Prices.parse("99"));
+        // A calendar spread, and a spread whose long leg has 990 lots to spare.
+        held.addLots(0, 0, LONG, 500);
+        held.addLots(0, 1, SHORT, 400);
+        held.addLots(0, 8, LONG, 1_000);
+        held.addLots(0, 10, SHORT, 10);
+
+        for (int contract : new int[] {0, 1, 8, 10, 12, 20}) {
+            for (long lots : new long[] {1, 50, 2_000}) {
+                assertThat(calculator.computeAddedIncrease(
+                                held, orders, 0, contract, LONG, /* isOpening= */ true, lots))
+                        .as("buy %d lots of contract %d", lots, contract)
+                        .isZero();
+            }
+        }
+    }
+
+    @Test
+    void hedgeOfVeryManyProductsIsBoundedInClosedForm() {
         for (int product = 0; product < PRODUCT_COUNT; product++) {
             held.addLots(0, 2 * product, product % 2 == 0, 1);
             closing.addLots(0, 2 * product, product % 2 == 0, 1);
         }
 
-        assertThat(calculator.computeIncrease(held, closing, 0)).isEqualTo(PRODUCT_COUNT * 70_00);
+        // The worst fills, of every second product, add 20.00 for each product.
+        assertThat(calculator.computeIncrease(held, orders, 0)).isEqualTo(PRODUCT_COUNT * 40_00);
     }
 
     /** The result is never too low. This also limits how often the search may end with an upper bound. */
@@ -125,7 +166,7 @@ class CloseCalculatorTest {
             }
             long requirement = portfolio.computeRequirement(held, account);
             long expected = computeWorstRequirement(account, closes, /* includesPartialFills= */ false) - requirement;
-            long actual = calculator.computeIncrease(held, closing, account);
+            long actual = calculator.computeIncrease(held, orders, account);
             long fillCombinationCount =
                     closes.stream().mapToLong(close -> close.lots() + 1).reduce(1, Math::multiplyExact);
             if (actual > expected && fillCombinationCount <= 100_000) {
@@ -191,13 +232,15 @@ class CloseCalculatorTest {
     }
 
     private long addClose(int contract, boolean isLong, long lots) {
-        long increase = calculator.computeAddedIncrease(held, closing, 0, contract, isLong, lots);
+        long increase =
+                calculator.computeAddedIncrease(held, orders, 0, contract, isLong, /* isOpening= */ false, lots);
         closing.addLots(0, contract, isLong, lots);
         return increase;
     }
 
     private long computeSecuredLoss(long lots, String price) {
-        return calculator.computeSecuredLoss(held, closing, 0, 0, LONG, lots, Prices.parse(price));
+        return calculator.computeExcessLoss(0, LONG, Prices.parse(price))
+                - calculator.computeUnfrozenLoss(held, orders, 0, 0, LONG, lots, Prices.parse(price));
     }
 
     private static ReferenceData createReferenceData() {

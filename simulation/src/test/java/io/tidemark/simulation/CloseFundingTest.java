@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closes whose funds are in transit, stale or partly missing. */
 class CloseFundingTest {
@@ -205,6 +204,28 @@ class CloseFundingTest {
             healFaults();
 
             assertThat(countFilledLots(0)).isEqualTo(10);
+        }
+
+        @Test
+        void hedgeBehindAFarCloseFreesNothingThatSecuresItsLoss() {
+            assertSucceeds(createClose(X1, Side.SELL, 50, "90"), createCounterOrder(X2, Side.BUY, 50, "100"));
+
+            assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, 50, "100"));
+
+            assertFunds("9500", "0");
+            assertWithdrawable("500");
+        }
+
+        @Test
+        void lowerMarginRateFreesNothingThatSecuresALoss() {
+            assertSucceeds(createClose(X1, Side.SELL, 50, "90"));
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 200)), Reason.NONE);
+
+            // Each lot loses 90 beyond the tenth at its entry, and releases 20.
+            assertFunds("3500", "1000");
+            assertSucceeds(createCounterOrder(X1, Side.BUY, 50, "90"));
+            assertWithdrawable("5000");
         }
 
         @Test
@@ -434,13 +455,31 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B111: the margin that a close releases secures its loss and also funds a later close",
-                withExceptions = AssertionError.class)
         void releasedMarginThatSecuresALossFundsNoLaterClose() {
             assertSucceeds(createClose(X1, Side.SELL, 50, "90"));
 
             assertResponse(createClose(X1, Side.SELL, 50, "100"), Reason.INSUFFICIENT_FUNDS);
+        }
+
+        @Test
+        void laterCloseFreezesTheLossThatItUncovers() {
+            exchange.enableSnapshotChecks();
+            var farClose = createClose(X1, Side.SELL, 50, "90");
+            assertSucceeds(farClose, createDeposit("4500"), createClose(X1, Side.SELL, 50, "100"));
+            assertFunds("4500", "5000");
+
+            assertSucceeds(createReplace(farClose, 40, "90"));
+            assertFunds("2600", "5000");
+            assertSucceeds(createCancel(farClose));
+            assertFunds("0", "5000");
+        }
+
+        @Test
+        void replaceCannotLeaveALossToMarginThatAnotherCloseUses() {
+            var close = createClose(X1, Side.SELL, 50, "101");
+            assertSucceeds(close, createClose(X1, Side.SELL, 50, "101"));
+
+            assertResponse(createReplace(close, 50, "90"), Reason.INSUFFICIENT_FUNDS);
         }
     }
 
@@ -514,7 +553,8 @@ class CloseFundingTest {
         @Test
         void pipelinedReplacesFreezeTheLossOfTheLastQuantity() {
             var close = createClose(X1, Side.SELL, 51, "110");
-            assertSucceeds(close);
+            // Until it is confirmed, the reduction freezes its loss of 90 beside the reserve of 51 lots.
+            assertSucceeds(close, createDeposit("90"));
 
             Call reduction = exchange.sendRequest(createReplace(close, 1, "90"));
             Call enlargement = exchange.sendRequest(createReplace(close, 51, "90"));
@@ -522,6 +562,18 @@ class CloseFundingTest {
 
             assertThat(reduction.getReason()).isEqualTo(Reason.NONE);
             assertThat(enlargement.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        }
+
+        @Test
+        void timeoutOfAPermitStartsAtItsRequest() {
+            assertWithdrawable("4900");
+            exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+
+            Call step = exchange.sendRequest(createClose(X1, Side.BUY, 5, "100"));
+            runForMs(270);
+            healFaults();
+
+            assertThat(step.getReason()).isEqualTo(Reason.NONE);
         }
 
         @Test

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Account 0 is long 100 X (lot margin $100) and short 100 Y ($500), with a credit of 80%: a requirement of $12,000. Selling one X
@@ -19,6 +19,7 @@ class OpeningReserveTest extends ScriptedTest {
     private static final int Y = 1;
     private static final int SMALL = 2;
     private static final int UNRELATED = 4;
+    private static final int DEAR = 5;
 
     OpeningReserveTest() {
         super(createSpread());
@@ -58,13 +59,14 @@ class OpeningReserveTest extends ScriptedTest {
     }
 
     @Test
-    void openingOrderFreezesAnUpperBoundWhileFencedOrdersHaveNotEnded() {
+    void openingOrderIsFundedWhileFencedOrdersHaveNotEnded() {
         fenceOrderOnUnreachableEngine();
         var order = createBuy(0, 10, "100");
 
         assertResponse(order, Reason.NONE);
         assertResponse(createSell(0, 27, "101"), Reason.INSUFFICIENT_FUNDS);
-        assertThat(exchange.getFrozenFunds(MEMBER)).isGreaterThanOrEqualTo(3_800_00);
+        // The fenced order has frozen 100.
+        assertThat(exchange.getFrozenFunds(MEMBER)).isEqualTo(1_100_00);
         healFaults();
         runForMs(1_000);
 
@@ -73,9 +75,35 @@ class OpeningReserveTest extends ScriptedTest {
     }
 
     @Test
+    void openingOrderFundsTheSpreadThatAFencedOrderMayHaveFormed() {
+        assertSucceeds(createOrder(COUNTERPARTY, SMALL, Side.SELL, Effect.OPEN, 5, "100"));
+        assertSucceeds(createOrder(0, SMALL, Side.BUY, Effect.OPEN, 5, "100"));
+        assertSucceeds(createOrder(0, DEAR, Side.SELL, Effect.OPEN, 5, "100"));
+        fenceOrderOnUnreachableEngine();
+        long frozenCents = exchange.getFrozenFunds(MEMBER);
+
+        assertResponse(createOrder(0, SMALL, Side.SELL, Effect.OPEN, 5, "100"), Reason.NONE);
+
+        assertThat(exchange.getFrozenFunds(MEMBER) - frozenCents).isEqualTo(5 * 380_00);
+        healFaults();
+        runForMs(1_000);
+        assertFunds("500", "12500");
+    }
+
+    @Test
+    void laterMarginRateAddsARestingOrderToTheReserve() {
+        assertSucceeds(createCommand(new Command.SetMarginRate("Q", 200)), createSell(0, 20, "100"));
+        assertFunds("2000", "4000");
+
+        assertResponse(createCommand(new Command.SetMarginRate("Q", 1_000)), Reason.NONE);
+
+        assertFunds("7600", "12000");
+    }
+
+    @Test
     void upperBoundEndsWithItsOrder() {
         fenceOrderOnUnreachableEngine();
-        var order = createBuy(0, 10, "100");
+        var order = createSell(0, 10, "100");
 
         assertResponse(order, Reason.NONE);
         assertResponse(createCancel(order), Reason.NONE);
@@ -92,9 +120,6 @@ class OpeningReserveTest extends ScriptedTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B80: an opening lot that breaks a whole count of a spread is not funded",
-            withExceptions = AssertionError.class)
     void openingLotThatBreaksAWholeCountIsFunded() {
         assertSucceeds(createOrder(2, SMALL, Side.SELL, Effect.OPEN, 1, "100"));
 
@@ -124,7 +149,10 @@ class OpeningReserveTest extends ScriptedTest {
                 .addContract("LARGE", "S", 0, "30", "0.01", "100", "50", "150", "0", 1)
                 .addProduct("T", "0.1", "0", 5_000, 5_000)
                 .addContract("UNRELATED", "T", 1, "10", "0.01", "100", "50", "150", "0", 1)
+                .addProduct("U", "0.1", "0", 5_000, 5_000)
+                .addContract("DEAR", "U", 1, "50", "0.01", "100", "50", "150", "0", 1)
                 .addSpread("P", 1, "Q", 1, "0.8")
+                .addSpread("R", 1, "U", 1, "0.8")
                 .addSpread("R", 3, "S", 1, "0.8")
                 .addMember("M0", "22000")
                 .addMember("M1", "1000000")

@@ -9,6 +9,7 @@ import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +32,8 @@ class SkewedHedgeTest extends ScriptedTest {
         // This draws funds to the account's gateway.
         SimulatedRequest.NewOrder openingOrder = createBuy(0, 300, "110");
         assertSucceeds(openingOrder, createCancel(openingOrder));
+        // The order took a search, which defers the next one.
+        runForMs(1_100);
         SimulatedRequest.NewOrder cancelledClose = createOrder(0, 3, Side.SELL, Effect.CLOSE, 1, "101");
         assertResponse(cancelledClose, Reason.NONE);
         if (startsWithCancel) {
@@ -45,6 +48,14 @@ class SkewedHedgeTest extends ScriptedTest {
         assertThat(exchange.getFrozenFunds(0)).isGreaterThan(INCREASE_CENTS);
         runForMs(550);
         assertThat(exchange.getFrozenFunds(0)).isEqualTo(INCREASE_CENTS);
+    }
+
+    @Test
+    void openingLotThatEndsTheCreditOfASkewedScanIsFunded() {
+        assertSucceeds(createOrder(0, 1, Side.SELL, Effect.OPEN, 1, "100"));
+
+        // The delta falls to 0 and the scan by 100.
+        assertThat(exchange.getFrozenFunds(0)).isGreaterThanOrEqualTo(INCREASE_CENTS);
     }
 
     private static Exchange createSkewedHedge() {

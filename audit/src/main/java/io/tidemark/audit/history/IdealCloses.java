@@ -1,17 +1,17 @@
 package io.tidemark.audit.history;
 
 import io.tidemark.margin.CloseCalculator;
-import io.tidemark.margin.OffMarketLoss;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.UnfrozenLosses;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The live closes of the {@link IdealExchange}, and the funds that they need. */
 final class IdealCloses {
     private final ReferenceData referenceData;
-    private final PortfolioCalculator portfolio;
     private final PositionStore positions;
     private final CloseCalculator calculator;
     private final Long2ObjectHashMap<Position> positionsByKey = new Long2ObjectHashMap<>();
@@ -19,8 +19,7 @@ final class IdealCloses {
     /** The lots of live closes that the positions cover. Only {@link #updateCoveredLots} brings an account up to date. */
     private final PositionStore coveredLots = new PositionStore();
 
-    /** The lots of the live opening orders that can raise a requirement by more than their margin. */
-    private final PositionStore openingLots = new PositionStore();
+    private final LiveOrders liveOrders = new LiveOrders(coveredLots, new PositionStore(), new UnfrozenLosses());
 
     /** By account, the head of the list of positions that changed since {@link #updateCoveredLots}. */
     private final @Nullable Position[] changedPositions;
@@ -45,7 +44,6 @@ final class IdealCloses {
 
     IdealCloses(ReferenceData referenceData, PortfolioCalculator portfolio, PositionStore positions) {
         this.referenceData = referenceData;
-        this.portfolio = portfolio;
         this.positions = positions;
         calculator = new CloseCalculator(referenceData, portfolio);
         changedPositions = new Position[referenceData.getAccountCount()];
@@ -64,16 +62,21 @@ final class IdealCloses {
     /** Records that the open lots of {@code close} grew by {@code lots}, which may be negative. */
     void addClosingLots(IdealOrder close, long lots) {
         addClosableLots(close.account, getPosition(close), -lots);
+        addUnfrozenLoss(close, lots);
     }
 
-    /** Like {@link #addClosingLots}, for an opening order that had {@code previousLots}. Returns whether the reserve counts it. */
-    boolean updateOpeningLots(IdealOrder order, long previousLots) {
-        order.canExceedMargin =
-                previousLots == 0 ? calculator.canExceedLotMargin(order.contract) : order.canExceedMargin;
-        if (order.canExceedMargin) {
-            openingLots.addLots(order.account, order.contract, order.buy, order.getOpenLots() - previousLots);
-        }
-        return order.canExceedMargin;
+    /** Like {@link #addClosingLots}, for an opening order. */
+    void addOpeningLots(IdealOrder order, long lots) {
+        liveOrders.opening().addLots(order.account, order.contract, order.buy, lots);
+    }
+
+    /** Must be called before {@code close} gets a version of {@code openLots} at {@code price}, which each freeze {@code lotFreeze}. */
+    void setUnfrozenLoss(IdealOrder close, long openLots, long price, long lotFreeze) {
+        long excess = calculator.computeExcessLoss(close.contract, !close.buy, price);
+        long lotLoss = Math.max(0, Math.min(excess - lotFreeze, computeUnfrozenLoss(close, openLots, price)));
+        addUnfrozenLoss(close, -close.getOpenLots());
+        close.unfrozenLotLoss = lotLoss;
+        addUnfrozenLoss(close, close.getOpenLots());
     }
 
     /** Records that a fill added {@code lots}, which may be negative, to a position. */
@@ -86,13 +89,13 @@ final class IdealCloses {
 
     long computeReserve(int account) {
         updateCoveredLots(account);
-        return calculator.computeIncrease(positions, coveredLots, openingLots, account);
+        return calculator.computeIncrease(positions, liveOrders, account);
     }
 
     /** Returns the bound that a gateway uses in place of {@link #computeReserve} between two searches. */
     long computeReserveBound(int account) {
         updateCoveredLots(account);
-        return calculator.sumBounds(coveredLots, openingLots, account);
+        return calculator.sumBounds(liveOrders, account);
     }
 
     /** Returns what {@code extraLots} more lots of {@code order} add to the reserve of its account. */
@@ -100,40 +103,45 @@ final class IdealCloses {
         long lots = order.opening
                 ? extraLots
                 : Math.min(extraLots, getPosition(order).closableLots.get());
-        if (lots <= 0 || (order.opening && !calculator.canExceedLotMargin(order.contract))) {
+        if (lots <= 0) {
             return 0;
         }
-        long reserve = computeReserve(order.account);
+        updateCoveredLots(order.account);
         boolean isLong = order.buy == order.opening;
-        return Math.max(
-                0,
-                calculator.computeIncreaseWith(
-                                positions,
-                                coveredLots,
-                                openingLots,
-                                order.account,
-                                order.contract,
-                                isLong,
-                                order.opening,
-                                lots)
-                        - reserve);
+        return calculator.computeAddedIncrease(
+                positions, liveOrders, order.account, order.contract, isLong, order.opening, lots);
     }
 
     /** Returns the loss that each lot secures if {@code close} has {@code openLots} at {@code price}. */
     long computeSecuredLoss(IdealOrder close, long openLots, long price) {
-        long loss = OffMarketLoss.computeLoss(
-                referenceData.getMarginTerms(close.contract), close.buy, price, portfolio.getMark(close.contract));
-        Position position = getPosition(close);
-        long lots = Math.min(openLots, position.closableLots.get() + close.getOpenLots());
-        if (lots <= 0 || OffMarketLoss.computeClosingExcess(loss, portfolio.getLotMargin(close.contract)) == 0) {
+        return countCoveredLots(close, openLots) <= 0
+                ? 0
+                : calculator.computeExcessLoss(close.contract, !close.buy, price)
+                        - computeUnfrozenLoss(close, openLots, price);
+    }
+
+    private long computeUnfrozenLoss(IdealOrder close, long openLots, long price) {
+        long lots = countCoveredLots(close, openLots);
+        if (lots <= 0 || calculator.computeExcessLoss(close.contract, !close.buy, price) == 0) {
             return 0;
         }
+        Position position = getPosition(close);
         updateCoveredLots(close.account);
         setCoveredLots(close.account, position, close.getOpenLots());
-        long lotLoss = calculator.computeSecuredLoss(
-                positions, coveredLots, close.account, close.contract, !close.buy, lots, price);
+        addUnfrozenLoss(close, -close.getOpenLots());
+        long lotLoss = calculator.computeUnfrozenLoss(
+                positions, liveOrders, close.account, close.contract, !close.buy, lots, price);
+        addUnfrozenLoss(close, close.getOpenLots());
         setCoveredLots(close.account, position, 0);
         return lotLoss;
+    }
+
+    private long countCoveredLots(IdealOrder close, long openLots) {
+        return Math.min(openLots, getPosition(close).closableLots.get() + close.getOpenLots());
+    }
+
+    private void addUnfrozenLoss(IdealOrder close, long lots) {
+        liveOrders.losses().addLots(close.account, close.contract, !close.buy, close.unfrozenLotLoss, lots);
     }
 
     private void addClosableLots(int account, Position position, long lots) {

@@ -131,6 +131,10 @@ final class IdealExchange {
         if (lotFreezeCents > 0 && !(order.opening && isNew)) {
             lotFreezeCents = Math.min(lotFreezeCents, computeLotFreeze(order, openLots, price, freezePrice));
         }
+        if (!order.opening) {
+            closes.setUnfrozenLoss(
+                    order, openLots, price == HistoryRow.ABSENT ? Messages.NO_PRICE : price, lotFreezeCents);
+        }
         updateOrder(order, quantity, order.removedLots, lotFreezeCents);
     }
 
@@ -201,13 +205,11 @@ final class IdealExchange {
         memberFunds.addFrozenCents(order.getOpenLots() * lotMarginCents - previousCents, nowUs);
         if (order.opening) {
             visitLotResources(order, previousLots - order.getOpenLots(), Headroom::add);
-            if (closes.updateOpeningLots(order, previousLots)) {
-                accounts[order.account].invalidateReserve();
-            }
+            closes.addOpeningLots(order, order.getOpenLots() - previousLots);
         } else {
             closes.addClosingLots(order, order.getOpenLots() - previousLots);
-            accounts[order.account].invalidateReserve();
         }
+        accounts[order.account].invalidateReserve();
         refreshIfWatched(memberFunds);
     }
 

@@ -15,8 +15,8 @@ final class IdealOrder {
 
     long lotMarginCents;
 
-    /** Whether the close reserve counts this opening order. It is decided with the first lots. */
-    boolean canExceedMargin;
+    /** What each lot of a close leaves to its released margin. */
+    long unfrozenLotLoss;
 
     // Looked up on first use: the member's limit if the order opens, and otherwise the position that it closes.
     @Nullable

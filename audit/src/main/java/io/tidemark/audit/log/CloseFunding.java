@@ -3,6 +3,7 @@ package io.tidemark.audit.log;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.margin.CloseCalculator;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
@@ -20,7 +21,7 @@ final class CloseFunding {
 
     private final Gateway gateway;
     private final Int2IntCounterMap liveCloseCounts = new Int2IntCounterMap(0);
-    private final PositionStore noCloses = new PositionStore();
+    private final LiveOrders noOrders = LiveOrders.createEmpty();
     private ReferenceData referenceData;
     private PortfolioCalculator portfolio;
     private CloseCalculator calculator;
@@ -52,8 +53,10 @@ final class CloseFunding {
         int contract = acceptance.contract();
         boolean isLong = acceptance.side() == Side.SELL;
         long lots = acceptance.quantity();
-        long increase = calculator.computeAddedIncrease(held, noCloses, account, contract, isLong, lots);
-        long lotLoss = calculator.computeSecuredLoss(held, noCloses, account, contract, isLong, lots, sentPrice);
+        long increase = calculator.computeAddedIncrease(
+                held, noOrders, account, contract, isLong, /* isOpening= */ false, lots);
+        long lotLoss = calculator.computeExcessLoss(contract, isLong, sentPrice)
+                - calculator.computeUnfrozenLoss(held, noOrders, account, contract, isLong, lots, sentPrice);
         long lossCents = MarginMath.multiplySaturated(lots, lotLoss);
         if (CloseCalculator.isLargePortfolio(held, account)
                 && acceptance.amount() >= increase + lossCents

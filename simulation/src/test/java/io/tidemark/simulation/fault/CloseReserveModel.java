@@ -1,6 +1,7 @@
 package io.tidemark.simulation.fault;
 
 import io.tidemark.margin.CloseCalculator;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -25,8 +26,7 @@ final class CloseReserveModel {
     private final PositionStore positions;
     private final PortfolioCalculator portfolio;
     private final CloseCalculator calculator;
-    private final IntFunction<PositionStore> closingLotsOfAccount;
-    private final IntFunction<PositionStore> openingLotsOfAccount;
+    private final IntFunction<LiveOrders> ordersOfAccount;
     private final long[] reserves;
     private final long[] finishedStepLosses;
     private final Map<Integer, Exit> exitsByAccount = new HashMap<>();
@@ -35,13 +35,11 @@ final class CloseReserveModel {
             ReferenceData data,
             PositionStore positions,
             PortfolioCalculator portfolio,
-            IntFunction<PositionStore> closingLotsOfAccount,
-            IntFunction<PositionStore> openingLotsOfAccount) {
-        this.openingLotsOfAccount = openingLotsOfAccount;
+            IntFunction<LiveOrders> ordersOfAccount) {
         this.data = data;
         this.positions = positions;
         this.portfolio = portfolio;
-        this.closingLotsOfAccount = closingLotsOfAccount;
+        this.ordersOfAccount = ordersOfAccount;
         calculator = new CloseCalculator(data, portfolio);
         reserves = new long[data.getAccountCount()];
         finishedStepLosses = new long[data.getMemberCount()];
@@ -85,7 +83,10 @@ final class CloseReserveModel {
         long singleLotCents = isSameHedge ? exit.singleLotCents() : 0;
         long ownCents = computeStepCents(account, contract, isLong);
         long liveCents = isSameHedge
-                        && closingLotsOfAccount.apply(account).getLots(account, exit.stepContract(), exit.isStepLong())
+                        && ordersOfAccount
+                                        .apply(account)
+                                        .closing()
+                                        .getLots(account, exit.stepContract(), exit.isStepLong())
                                 > 0
                 ? computeStepCents(account, exit.stepContract(), exit.isStepLong())
                 : 0;
@@ -147,9 +148,7 @@ final class CloseReserveModel {
     }
 
     private long computeDeficit(int account) {
-        return calculator.computeIncrease(
-                        positions, closingLotsOfAccount.apply(account), openingLotsOfAccount.apply(account), account)
-                - reserves[account];
+        return calculator.computeIncrease(positions, ordersOfAccount.apply(account), account) - reserves[account];
     }
 
     private long computeRise(int account, Exit exit) {

@@ -6,6 +6,7 @@ import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
+import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.Member;
 import io.tidemark.margin.PortfolioCalculator;
@@ -19,14 +20,13 @@ import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.workload.history.HistoryType;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The acceptance rule with one balance per member: no slices, no groups and no messages. It recomputes everything for
@@ -43,14 +43,24 @@ final class SingleBalanceModel {
             long filledLots,
             long price,
             long freezePrice,
-            long lotMargin) {
+            long lotMargin,
+            long unfrozenLotLoss) {
         long getOpenLots() {
             return quantity - filledLots;
         }
 
         Order withFill(long lots) {
             return new Order(
-                    account, contract, isOpening, isLong, quantity, filledLots + lots, price, freezePrice, lotMargin);
+                    account,
+                    contract,
+                    isOpening,
+                    isLong,
+                    quantity,
+                    filledLots + lots,
+                    price,
+                    freezePrice,
+                    lotMargin,
+                    unfrozenLotLoss);
         }
     }
 
@@ -72,16 +82,13 @@ final class SingleBalanceModel {
     private final Map<Long, Order> orderById = new HashMap<>();
     private final PlainValuation valuation;
 
-    /** The orders whose opening lots can raise the requirement by more than their margin, as of their entry. */
-    private final Set<Long> reservedOrderIds = new HashSet<>();
-
     SingleBalanceModel(Exchange exchange) {
         data = exchange.referenceData();
         positions = exchange.createPositionStore(account -> true);
         calculator = new PortfolioCalculator(data);
         valuation = new PlainValuation(exchange, calculator);
         closeCalculator = new CloseCalculator(data, calculator);
-        reserves = new CloseReserveModel(data, positions, calculator, this::listClosingLots, this::listOpeningLots);
+        reserves = new CloseReserveModel(data, positions, calculator, this::listOrders);
         cash = data.getMembers().stream().mapToLong(Member::equityCents).toArray();
     }
 
@@ -152,7 +159,8 @@ final class SingleBalanceModel {
                         event,
                         0,
                         getFreezePrice(event.contract(), event.price()),
-                        hasPriceProtection ? 0 : computeLotFreeze(event, event.quantity(), 0));
+                        hasPriceProtection ? 0 : computeLotFreeze(event, event.quantity(), null),
+                        computeUnfrozenLoss(event, event.quantity(), null));
                 if (event.effect() == Effect.CLOSE) {
                     assertThat(event.amount()).as("freeze of %s", event).isEqualTo(closeCents);
                 }
@@ -160,13 +168,17 @@ final class SingleBalanceModel {
             // A reducing replace may keep the earlier freeze price.
             case REPLACED -> {
                 long openLots = event.quantity() - order.filledLots();
+                long lotFreeze = computeLotFreeze(event, openLots, order);
                 boolean keepsFreeze =
                         event.freezePrice() == order.freezePrice() && event.amount() == openLots * order.lotMargin();
                 putVersion(
                         event,
                         order.filledLots(),
                         keepsFreeze ? order.freezePrice() : getFreezePrice(event.contract(), event.price()),
-                        keepsFreeze ? order.lotMargin() : computeLotFreeze(event, openLots, order.getOpenLots()));
+                        keepsFreeze ? order.lotMargin() : lotFreeze,
+                        keepsFreeze && lotFreeze != order.lotMargin()
+                                ? order.unfrozenLotLoss()
+                                : computeUnfrozenLoss(event, openLots, order));
             }
             case FILLED -> {
                 orderById.put(event.orderId(), order.withFill(event.quantity()));
@@ -181,7 +193,8 @@ final class SingleBalanceModel {
             applyFillToReserve(order, event);
         } else if (order != null
                 && (event.type() == HistoryType.CANCELLED
-                        || (event.type() == HistoryType.REPLACED && event.quantity() < order.quantity()))) {
+                        || (event.type() == HistoryType.REPLACED
+                                && (event.quantity() < order.quantity() || order.unfrozenLotLoss() > 0)))) {
             reserves.resizeReserve(event.account(), /* availableCents= */ 0);
         }
     }
@@ -211,13 +224,10 @@ final class SingleBalanceModel {
 
     private Reason predictNewOrder(SimulatedRequest.NewOrder order) {
         boolean isBuy = order.side() == Side.BUY;
-        if (closeCalculator.canExceedLotMargin(order.contract())) {
-            reservedOrderIds.add(order.orderId());
-        }
         if (order.effect() != Effect.OPEN
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
-            long lotLoss =
-                    computeClosingLoss(order.account(), order.contract(), !isBuy, order.quantity(), 0, order.price());
+            long lotLoss = computeClosingLoss(
+                    order.account(), order.contract(), !isBuy, order.quantity(), null, order.price());
             Reason reason =
                     checkClose(order.account(), order.contract(), !isBuy, order.quantity(), order.quantity() * lotLoss);
             hasPriceProtection = lotLoss > 0 && reason != Reason.NONE;
@@ -229,7 +239,7 @@ final class SingleBalanceModel {
             return Reason.INSUFFICIENT_POSITION;
         }
         long lotMargin = computeOpeningFreeze(order.contract(), isBuy, order.price());
-        long increase = addOpeningReserve(order.orderId(), order.account(), order.contract(), isBuy, order.quantity());
+        long increase = addOpeningReserve(order.account(), order.contract(), isBuy, order.quantity());
         return checkCredit(
                 order.account(), order.contract(), isBuy, order.quantity(), order.quantity() * lotMargin + increase);
     }
@@ -248,12 +258,7 @@ final class SingleBalanceModel {
         long lotMargin = order.isOpening()
                 ? computeOpeningFreeze(order.contract(), isBuy, replace.price())
                 : computeClosingLoss(
-                        order.account(),
-                        order.contract(),
-                        order.isLong(),
-                        openLots,
-                        order.getOpenLots(),
-                        replace.price());
+                        order.account(), order.contract(), order.isLong(), openLots, order, replace.price());
         long extraCents = Math.max(
                 0, openLots * Math.max(lotMargin, order.lotMargin()) - order.getOpenLots() * order.lotMargin());
         if (!order.isOpening()) {
@@ -273,39 +278,38 @@ final class SingleBalanceModel {
                         order.contract(),
                         order.isLong(),
                         extraLots,
-                        extraCents
-                                + addOpeningReserve(
-                                        replace.orderId(),
-                                        order.account(),
-                                        order.contract(),
-                                        order.isLong(),
-                                        extraLots));
+                        extraCents + addOpeningReserve(order.account(), order.contract(), order.isLong(), extraLots));
     }
 
     /** Returns what {@code lots} add to the reserve, which grows by that if the request passes. */
-    private long addOpeningReserve(long orderId, int account, int contract, boolean isLong, long lots) {
-        long increase =
-                reservedOrderIds.contains(orderId) ? computeAddedIncrease(account, contract, isLong, true, lots) : 0;
+    private long addOpeningReserve(int account, int contract, boolean isLong, long lots) {
+        long increase = computeAddedIncrease(account, contract, isLong, true, lots);
         closeEffect = () -> reserves.addReserve(account, increase);
         return increase;
     }
 
     private long computeAddedIncrease(int account, int contract, boolean isLong, boolean isOpening, long lots) {
-        PositionStore closing = listClosingLots(account);
-        PositionStore opening = listOpeningLots(account);
-        long before = closeCalculator.computeIncrease(positions, closing, opening, account);
-        (isOpening ? opening : closing).addLots(account, contract, isLong, lots);
-        return Math.max(0, closeCalculator.computeIncrease(positions, closing, opening, account) - before);
+        LiveOrders orders = listOrders(account);
+        long before = closeCalculator.computeIncrease(positions, orders, account);
+        orders.addLots(account, contract, isLong, isOpening, lots);
+        return Math.max(0, closeCalculator.computeIncrease(positions, orders, account) - before);
     }
 
-    private PositionStore listOpeningLots(int account) {
-        PositionStore opening = new PositionStore();
-        orderById.forEach((orderId, order) -> {
-            if (order.account() == account && order.isOpening() && reservedOrderIds.contains(orderId)) {
-                opening.addLots(account, order.contract(), order.isLong(), order.getOpenLots());
+    private LiveOrders listOrders(int account) {
+        LiveOrders orders = LiveOrders.createEmpty();
+        for (Order order : orderById.values()) {
+            if (order.account() == account) {
+                orders.addLots(account, order.contract(), order.isLong(), order.isOpening(), order.getOpenLots());
+                orders.losses()
+                        .addLots(
+                                account,
+                                order.contract(),
+                                order.isLong(),
+                                order.unfrozenLotLoss(),
+                                order.getOpenLots());
             }
-        });
-        return opening;
+        }
+        return orders;
     }
 
     private Reason checkClose(int account, int contract, boolean isLong, long lots, long lossCents) {
@@ -322,18 +326,39 @@ final class SingleBalanceModel {
         return reason;
     }
 
-    private PositionStore listClosingLots(int account) {
-        PositionStore closing = new PositionStore();
-        orderById.values().stream()
-                .filter(order -> order.account() == account && !order.isOpening())
-                .forEach(order -> closing.addLots(account, order.contract(), order.isLong(), order.getOpenLots()));
-        return closing;
+    private long computeClosingLoss(
+            int account, int contract, boolean isLong, long lots, @Nullable Order replaced, long price) {
+        return closeCalculator.computeExcessLoss(contract, isLong, price)
+                - computeUnfrozenLoss(account, contract, isLong, lots, replaced, price);
     }
 
-    private long computeClosingLoss(int account, int contract, boolean isLong, long lots, long ownLots, long price) {
-        PositionStore closing = listClosingLots(account);
-        closing.addLots(account, contract, isLong, -ownLots);
-        return closeCalculator.computeSecuredLoss(positions, closing, account, contract, isLong, lots, price);
+    private long computeUnfrozenLoss(AuditedEvent event, long openLots, @Nullable Order replaced) {
+        return event.effect() == Effect.OPEN
+                ? 0
+                : computeUnfrozenLoss(
+                        event.account(),
+                        event.contract(),
+                        event.side() == Side.SELL,
+                        openLots,
+                        replaced,
+                        event.price());
+    }
+
+    private long computeUnfrozenLoss(
+            int account, int contract, boolean isLong, long lots, @Nullable Order replaced, long price) {
+        long ownLots = replaced == null ? 0 : replaced.getOpenLots();
+        long oldLotLoss = replaced == null ? 0 : replaced.unfrozenLotLoss();
+        return closeCalculator.computeReplacedLoss(
+                positions,
+                listOrders(account),
+                account,
+                contract,
+                isLong,
+                lots,
+                price,
+                ownLots,
+                oldLotLoss == 0 ? 0 : ownLots,
+                oldLotLoss);
     }
 
     private long computeOpeningFreeze(int contract, boolean isBuy, long price) {
@@ -344,11 +369,11 @@ final class SingleBalanceModel {
         return lotMargin + Math.max(0, -MarginMath.roundDownToCents(gain) - lotMargin / 2);
     }
 
-    private long computeLotFreeze(AuditedEvent event, long openLots, long ownLots) {
+    private long computeLotFreeze(AuditedEvent event, long openLots, @Nullable Order replaced) {
         boolean isBuy = event.side() == Side.BUY;
         return event.effect() == Effect.OPEN
                 ? computeOpeningFreeze(event.contract(), isBuy, event.price())
-                : computeClosingLoss(event.account(), event.contract(), !isBuy, openLots, ownLots, event.price());
+                : computeClosingLoss(event.account(), event.contract(), !isBuy, openLots, replaced, event.price());
     }
 
     private Reason checkCredit(int account, int contract, boolean isLong, long lots, long cents) {
@@ -418,7 +443,8 @@ final class SingleBalanceModel {
                 : MarginMath.selectFreezePrice(price, calculator.getMark(contract));
     }
 
-    private void putVersion(AuditedEvent event, long filledLots, long freezePrice, long lotMargin) {
+    private void putVersion(
+            AuditedEvent event, long filledLots, long freezePrice, long lotMargin, long unfrozenLotLoss) {
         boolean isOpening = event.effect() == Effect.OPEN;
 
         orderById.put(
@@ -432,6 +458,7 @@ final class SingleBalanceModel {
                         filledLots,
                         event.price(),
                         freezePrice,
-                        lotMargin));
+                        lotMargin,
+                        unfrozenLotLoss));
     }
 }

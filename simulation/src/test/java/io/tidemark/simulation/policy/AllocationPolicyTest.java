@@ -184,7 +184,6 @@ class AllocationPolicyTest {
     }
 
     @Test
-    @ExpectedToFail(value = "B102: the fixes of release 0.4.0 add false rejects", withExceptions = AssertionError.class)
     void hedgedMarketMakersHaveNoFalseRejectsInADrain() {
         hedgedMarketMakersHaveNoFalseRejects(Scenario.MARKET_MAKER_DRAIN);
     }
