@@ -144,6 +144,12 @@
     <field name="engine" id="4" type="int32"/>
   </sbe:message>
 
+  <!-- Gateway to every shard: it funds closes by this many spreads. From shard 0, it holds for all gateways, because
+       each has applied them or takes no order until it has. -->
+  <sbe:message name="SpreadCount" id="323" sinceVersion="4">
+    <field name="spreadCount" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Shard to gateway: while suspended, the account takes no close, and its live ones are cancelled. -->
   <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
     <field name="account" id="1" type="int32"/>

@@ -629,10 +629,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
+                int spreadCount = getReferenceData().getSpreads().size();
                 boolean changesMargin =
                         settings.applyReferenceChange(buffer, offset).stream().anyMatch(Gateway::changesMargin);
                 contracts.applySettings();
                 accounts.applySettings();
+                if (getReferenceData().getSpreads().size() > spreadCount) {
+                    ExchangeSettings.announceSpreadCount(getReferenceData(), layout, writer);
+                }
                 if (changesMargin) {
                     reserveReviews.reviewAccounts(accounts.getAccounts());
                 }

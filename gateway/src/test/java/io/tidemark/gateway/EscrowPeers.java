@@ -18,6 +18,7 @@ import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.ReserveGrantEncoder;
+import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseEncoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
@@ -163,6 +164,7 @@ final class EscrowPeers {
             grantReserve(envelope, Messages.wrapDecoder(new FillAckDecoder(), envelope.message(), 0), nowNs);
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
                 && templateId != LossReturnDecoder.TEMPLATE_ID
+                && templateId != SpreadCountDecoder.TEMPLATE_ID
                 && templateId != EngineStatusDecoder.TEMPLATE_ID
                 && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {
             Lender lender = lenders.get(envelope.destination());

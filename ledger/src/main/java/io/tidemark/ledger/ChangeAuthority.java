@@ -7,6 +7,7 @@ import io.tidemark.ledger.command.CommandPlanner;
 import io.tidemark.ledger.command.ParsedCommand;
 import io.tidemark.ledger.command.RecentDecisions;
 import io.tidemark.margin.CarriedImbalance;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
@@ -135,6 +136,11 @@ final class ChangeAuthority {
             if (rollout.isComplete(shard.layout, leases)) {
                 changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
                 rollouts.remove();
+                // A lost gateway has the spreads in its channel, but cannot announce them.
+                if (rollout.plan.kind() == ChangePlan.Kind.REFERENCE
+                        && streamRollouts(ChangePlan.Kind.REFERENCE).findAny().isEmpty()) {
+                    ExchangeSettings.announceSpreadCount(shard.getReferenceData(), shard.layout, shard.writer);
+                }
             }
         }
     }

@@ -16,7 +16,7 @@ final class CloseSuspensions {
     private final Shard shard;
     private final Members members;
 
-    /** The accounts with {@link FillDifference#blockedCents}. */
+    /** The accounts for whose fills on an unreachable engine an amount is withheld. */
     private final BitSet blockedAccounts = new BitSet();
 
     private final BitSet suspendedAccounts = new BitSet();

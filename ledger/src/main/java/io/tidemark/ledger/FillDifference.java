@@ -33,7 +33,7 @@ final class FillDifference {
 
     long withheldCents;
 
-    /** Equals {@link #withheldCents} while the gateway cannot reach one of {@link #reportingEngines}, and is otherwise 0. */
+    /** Equals {@link #withheldCents} while the gateway cannot reach one of {@link #reportingEngines}, and otherwise the credit of spreads that it lacks. */
     long blockedCents;
 
     boolean isDirty;

@@ -4,7 +4,9 @@ import io.tidemark.escrow.Pool;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.LotChanges;
 import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
@@ -25,7 +27,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 /**
  * Follows how the positions that each gateway has acknowledged differ from the shard's. A fill reaches the two on different channels,
  * and a gateway funds closes on the assumption that the requirement of <em>its</em> positions is collected. So the pool withholds what
- * that requirement exceeds the shard's by.
+ * that requirement exceeds the shard's by. The same holds for a spread that the gateway has not applied yet.
  */
 final class GatewayPositions {
     private static final int SCRATCH_ACCOUNT = 0;
@@ -51,9 +53,12 @@ final class GatewayPositions {
     /** By gateway. */
     private final BitSet[] unreachableEngines;
 
+    /** By gateway, the number of spreads by which it funds closes. */
+    private final int[] spreadCounts;
+
     private final BitSet allEngines = new BitSet();
 
-    /** The accounts for which an amount may be withheld: unsettled ones with both sides, and those that have requested a reserve. */
+    /** The accounts for which an amount may be withheld: unsettled ones with both sides, those with a new spread, and those that have requested a reserve. */
     private final BitSet hedgedAccounts = new BitSet();
 
     private final CloseSuspensions suspensions;
@@ -65,6 +70,8 @@ final class GatewayPositions {
         firstUnreclaimedEpochs = new int[shard.layout.gatewayCount()];
         unreachableEngines = new BitSet[firstUnreclaimedEpochs.length];
         Arrays.setAll(unreachableEngines, gateway -> new BitSet());
+        spreadCounts = new int[firstUnreclaimedEpochs.length];
+        Arrays.fill(spreadCounts, shard.getReferenceData().getSpreads().size());
         allEngines.set(0, shard.layout.engineCount());
         suspensions = new CloseSuspensions(shard, members);
     }
@@ -107,16 +114,28 @@ final class GatewayPositions {
 
     void onEngineStatus(int gateway, EngineStatusDecoder status) {
         unreachableEngines[gateway].set(status.engine(), status.reachable() != Flag.TRUE);
-        hedgedAccounts.stream()
-                .filter(account -> shard.getReferenceData().getAccountGateway(account) == gateway)
-                .forEach(this::markDirty);
+        markHedgedAccounts(gateway);
+    }
+
+    /** {@code sourceGroup} is a gateway, or a shard that speaks for all gateways. */
+    void onSpreadCount(int sourceGroup, int spreadCount) {
+        for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
+            boolean isSelected = gateway == sourceGroup || shard.layout.getRole(sourceGroup) == Role.LEDGER;
+            if (isSelected && spreadCount > spreadCounts[gateway]) {
+                spreadCounts[gateway] = spreadCount;
+                markHedgedAccounts(gateway);
+            }
+        }
     }
 
     /** Follows new marks or margin rates in the figures of {@code member}. */
     void onRevalued(LedgerMember member) {
-        for (int index = 0; index < member.accounts.size() && !hedgedAccounts.isEmpty(); index++) {
-            if (hedgedAccounts.get(member.accounts.getInt(index))) {
-                markDirty(member.accounts.getInt(index));
+        boolean hasNewSpread = Arrays.stream(spreadCounts).anyMatch(count -> count < member.valuation.spreadCount);
+        for (int index = 0; index < member.accounts.size() && (hasNewSpread || !hedgedAccounts.isEmpty()); index++) {
+            int account = member.accounts.getInt(index);
+            if (hedgedAccounts.get(account)
+                    || (hasNewSpread && members.getAccountPositions().holdsBothSides(account))) {
+                markDirty(account);
             }
         }
         updatePools();
@@ -162,8 +181,10 @@ final class GatewayPositions {
                 difference.reportingEngines.clear();
             }
             boolean isSettled = isSettled(difference);
-            boolean isHedged = !isSettled && members.getAccountPositions().holdsBothSides(difference.account);
-            hedgedAccounts.set(difference.account, isHedged || difference.requestedCents > 0);
+            boolean holdsBothSides = members.getAccountPositions().holdsBothSides(difference.account);
+            boolean isHedged = holdsBothSides && !isSettled;
+            long spreadCents = holdsBothSides ? computeSpreadCredit(member, difference.account) : 0;
+            hedgedAccounts.set(difference.account, isHedged || spreadCents > 0 || difference.requestedCents > 0);
             long excessCents = isHedged ? computeExcessRequirement(member, difference) : 0;
             long freeCents = pool.getFree() - pool.getWithheld() + difference.withheldCents - Math.max(0, excessCents);
             // While the positions differ, the requirement and the reserve may count the same lots. That must cause no
@@ -171,7 +192,7 @@ final class GatewayPositions {
             if (difference.requestedCents > 0 && (isSettled || freeCents >= difference.requestedCents)) {
                 grantReserve(member, pool, difference);
             }
-            setWithheld(pool, difference, Math.max(0, excessCents + difference.requestedCents));
+            setWithheld(pool, difference, Math.max(spreadCents, excessCents + difference.requestedCents), spreadCents);
         }
     }
 
@@ -198,6 +219,9 @@ final class GatewayPositions {
             Snapshots.writeBits(output, engines);
         }
         suspensions.writeSnapshot(output);
+        for (int count : spreadCounts) {
+            output.writeInt(count);
+        }
     }
 
     /** The lender must be restored first. */
@@ -215,6 +239,11 @@ final class GatewayPositions {
             }
             suspensions.readSnapshot(input);
         }
+        for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
+            spreadCounts[gateway] = Snapshots.getVersion(input) >= 4
+                    ? input.readInt()
+                    : shard.getReferenceData().getSpreads().size();
+        }
     }
 
     private boolean areFillsEqual(FillDifference difference) {
@@ -229,14 +258,32 @@ final class GatewayPositions {
                 || areFillsEqual(difference);
     }
 
-    private void setWithheld(Pool pool, FillDifference difference, long cents) {
-        long blockedCents =
-                difference.reportingEngines.intersects(unreachableEngines[getGateway(difference)]) ? cents : 0;
+    /** @param spreadCents the part of {@code cents} that counts as frozen even if the gateway reaches all engines */
+    private void setWithheld(Pool pool, FillDifference difference, long cents, long spreadCents) {
+        boolean lacksEngine = difference.reportingEngines.intersects(unreachableEngines[getGateway(difference)]);
+        long blockedCents = lacksEngine ? cents : spreadCents;
         shard.lender.addWithheld(pool, cents - difference.withheldCents);
         shard.lender.addBlocked(pool, blockedCents - difference.blockedCents);
         difference.withheldCents = cents;
         difference.blockedCents = blockedCents;
-        suspensions.setBlocked(difference.account, blockedCents > 0);
+        suspensions.setBlocked(difference.account, lacksEngine && cents > spreadCents);
+    }
+
+    /** Returns the member's valuation without the spreads that the gateway of {@code account} lacks. */
+    private Valuation getGatewayValuation(LedgerMember member, int account) {
+        ReferenceData referenceData = shard.getReferenceData();
+        return member.valuation.limitSpreads(referenceData, spreadCounts[referenceData.getAccountGateway(account)]);
+    }
+
+    /** Returns the credit of the spreads that the gateway of {@code account} lacks. */
+    private long computeSpreadCredit(LedgerMember member, int account) {
+        Valuation valuation = getGatewayValuation(member, account);
+        return valuation == member.valuation
+                ? 0
+                : limitCents(Math.max(
+                        0,
+                        valuation.computeRequirement(members.getAccountPositions(), account)
+                                - members.getAccountRequirement(member, account)));
     }
 
     /**
@@ -264,7 +311,7 @@ final class GatewayPositions {
         scratchPositions.copyAccount(positions, account, SCRATCH_ACCOUNT);
         lotDifferences.visitChanges(account, scratchUpdater);
         long marginCents = repricedEngines.isEmpty() ? 0 : sumMissingMargin(member, account, repricedEngines);
-        return limitCents(member.valuation.computeRequirement(scratchPositions, SCRATCH_ACCOUNT)
+        return limitCents(getGatewayValuation(member, account).computeRequirement(scratchPositions, SCRATCH_ACCOUNT)
                         - members.getAccountRequirement(member, account))
                 + (marginCents > 0 ? Math.max(marginCents, difference.frozenCents) : difference.frozenCents);
     }
@@ -304,6 +351,12 @@ final class GatewayPositions {
             // A reserve that the marks have raised can cause a shortfall.
             monitor.onFiguresChanged(member);
         }
+    }
+
+    private void markHedgedAccounts(int gateway) {
+        hedgedAccounts.stream()
+                .filter(account -> shard.getReferenceData().getAccountGateway(account) == gateway)
+                .forEach(this::markDirty);
     }
 
     private FillDifference markDirty(int account) {

@@ -64,6 +64,7 @@ import io.tidemark.protocol.wire.RelayRequestDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
+import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
@@ -279,6 +280,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         : cancel.gateway();
                 shard.outbox.send(group, buffer, offset, Messages.HEADER_LENGTH + cancel.encodedLength());
             }
+            case SpreadCountDecoder.TEMPLATE_ID ->
+                feeds.getGatewayPositions()
+                        .onSpreadCount(
+                                sourceGroup,
+                                Messages.wrapDecoder(new SpreadCountDecoder(), buffer, offset)
+                                        .spreadCount());
             case EngineStatusDecoder.TEMPLATE_ID ->
                 feeds.getGatewayPositions()
                         .onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));

@@ -11,6 +11,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,9 @@ final class Valuation {
     private long[] marginRates;
     private long[] minMargins;
     private PortfolioCalculator calculator;
+
+    /** A cache of {@link #limitSpreads}. */
+    private final Map<Integer, Valuation> valuationsBySpreadCount = new HashMap<>();
 
     Valuation(long version, ReferenceData referenceData, long[] marks) {
         this.version = version;
@@ -37,6 +41,15 @@ final class Valuation {
             System.arraycopy(marks, 0, extendedMarks, 0, marks.length);
             setTerms(restoreTerms(current, marginRates, minMargins, spreadCount), extendedMarks);
         }
+    }
+
+    /** Returns this valuation with only its first {@code maxCount} spreads. */
+    Valuation limitSpreads(ReferenceData current, int maxCount) {
+        return maxCount >= spreadCount
+                ? this
+                : valuationsBySpreadCount.computeIfAbsent(
+                        maxCount,
+                        count -> new Valuation(version, restoreTerms(current, marginRates, minMargins, count), marks));
     }
 
     long getMark(int contract) {
@@ -90,6 +103,7 @@ final class Valuation {
 
     private void setTerms(ReferenceData referenceData, long[] newMarks) {
         marks = newMarks;
+        valuationsBySpreadCount.clear();
         marginRates = referenceData.getProducts().stream()
                 .mapToLong(Product::marginRate)
                 .toArray();

@@ -5,6 +5,7 @@ import io.tidemark.margin.Bounds;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataCodec;
 import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.TokenRegistry;
@@ -18,6 +19,7 @@ import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeEncoder;
+import io.tidemark.protocol.wire.SpreadCountEncoder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -154,6 +156,15 @@ public final class ExchangeSettings {
         long changeNumber =
                 Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber();
         acknowledgeChange(sourceGroup, changeNumber, writer);
+    }
+
+    /** Tells every shard how many spreads {@code referenceData} has. */
+    public static void announceSpreadCount(ReferenceData referenceData, GroupLayout layout, MessageWriter writer) {
+        SpreadCountEncoder message = writer.begin(new SpreadCountEncoder())
+                .spreadCount(referenceData.getSpreads().size());
+        for (int shard = 0; shard < layout.shardCount(); shard++) {
+            writer.send(layout.getShardGroup(shard), message);
+        }
     }
 
     public static void acknowledgeChange(int sourceGroup, long changeNumber, MessageWriter writer) {
