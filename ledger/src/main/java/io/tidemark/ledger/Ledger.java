@@ -171,6 +171,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         feedMonitor.onLeaderChange();
         leases.onLeaderChange();
         assembler.onLeaderChange();
+        if (isClosingDay()) {
+            // Release 0.1.0 may have begun the settlement, and has then left its fractions.
+            ProfitFractions.carryFractions(shard, members, /* receivedAmount= */ 0);
+        }
     }
 
     /** Applies a {@code LoggedTransfer}, a {@code LoggedCommand} or a part of one, as {@code AdminCodec} encodes them, or a checkpoint. */
@@ -225,6 +229,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 leases.onLeaseRequest(sourceGroup, Messages.wrapDecoder(leaseRequestDecoder, buffer, offset));
             default -> onRareMessage(sourceGroup, buffer, offset);
         }
+    }
+
+    boolean isClosingDay() {
+        return settlement.getRequestedDay() > settlement.getTradingDay();
     }
 
     Members getMembers() {

@@ -105,6 +105,26 @@ class IncompleteHistoryTest extends ScriptedTest {
         assertThatCode(() -> checkUnansweredDeposit(2)).doesNotThrowAnyException();
     }
 
+    @Test
+    void detectsTheRejectionOfADepositThatTheLedgerApplied() {
+        assertThatThrownBy(() -> checkRejectedDeposit(depositTimeUs - 500_000))
+                .hasMessageContaining("changed the cash by 5.00, but its request was rejected");
+    }
+
+    @Test
+    void acceptsTheRejectionOfADepositThatALaterAttemptApplied() {
+        assertThatCode(() -> checkRejectedDeposit(depositTimeUs - 5_000_000)).doesNotThrowAnyException();
+    }
+
+    /** The rejection follows 1 s after the request. */
+    private void checkRejectedDeposit(long sentUs) {
+        HistoryChecker history = new HistoryChecker(exchange.getReferenceData());
+        history.accept(createDepositRow(sentUs, HistoryType.DEPOSIT, deposit.transferId(), Reason.NONE));
+        history.accept(createDepositRow(
+                sentUs + 1_000_000, HistoryType.DEPOSIT_REJECTED, deposit.transferId(), Reason.INVALID_FIELD));
+        history.checkAgainstLogs(logs);
+    }
+
     private void applyDeposit(SimulatedRequest.Transfer transfer) {
         assertSucceeds(transfer);
         depositTimeUs = exchange.getLedger(0)

@@ -4,10 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Release;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.config.Tokens;
+import io.tidemark.workload.generate.Preset;
+import io.tidemark.workload.generate.Scenario;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.WorkloadOptions;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -49,6 +58,47 @@ class ReadmeTest {
                 DocumentationTest.checkLinks(page);
             }
         }
+    }
+
+    @Test
+    void manualsRestoreWorksAfterTheOperatorsTokenWasReplaced() throws Exception {
+        Path original = directory.resolve("original");
+        Path restored = directory.resolve("restored");
+        Path backup = directory.resolve("backup.tar.gz");
+        Exchange exchange = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
+                        .duration(Duration.ofMillis(100))
+                        .build())
+                .exchange();
+        try (var cluster = TestCluster.start(original, exchange, "--nodes=3")) {
+            cluster.runCommand("cluster", "stop").assertSuccess();
+            Path path = cluster.getDirectory().path();
+            runCommand(directory, "tar -C " + path + " -czf " + backup + " .");
+            String oldToken = cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR);
+            String newToken = new StringBuilder(oldToken).reverse().toString();
+            replaceText(path.resolve("credentials.toml"), oldToken, newToken);
+            replaceText(path.resolve("node-credentials.toml"), Tokens.hashToken(oldToken), Tokens.hashToken(newToken));
+            cluster.startMissingNodes();
+            cluster.runCommand("cluster", "stop").assertSuccess();
+
+            String commands = Pattern.compile("(?s)mkdir RESTORED.*?(?=```)")
+                    .matcher(Files.readString(CHECKOUT.resolve("docs/operations.md")))
+                    .results()
+                    .findFirst()
+                    .orElseThrow()
+                    .group()
+                    .replace("RESTORED", restored.toString())
+                    .replace("DIR", path.toString())
+                    .replace("backup.tar.gz", backup.toString());
+            assertThat(runCommand(CHECKOUT, "set -e\n" + commands)).contains("Started 3 of 3 nodes");
+        } finally {
+            if (ClusterDirectory.isInitialized(restored)) {
+                new TestCluster(ClusterDirectory.open(restored)).close();
+            }
+        }
+    }
+
+    private static void replaceText(Path file, String oldText, String newText) throws IOException {
+        Files.writeString(file, Files.readString(file).replace(oldText, newText));
     }
 
     /** Only the directory and the ports are changed, so that tests can run side by side. */

@@ -87,9 +87,8 @@ class SharedNodeTest {
 
             Files.move(directory.resolve("removed"), Path.of(replica.dataDirectory()));
 
-            TestCluster.waitUntil(
-                    "all replicas are ready",
-                    () -> cluster.listNodes().stream().allMatch(node -> node.state() == NodeReport.State.READY));
+            cluster.runCommand("cluster", "status", "--wait=240").assertSuccess();
+            assertThat(cluster.listNodes()).allMatch(node -> node.state() == NodeReport.State.READY);
             // Every commit now needs the restarted replica.
             cluster.killNode(cluster.listNodes().stream()
                     .filter(node -> !node.process().equals(replica.process()))

@@ -120,6 +120,13 @@ final class OrderCheck {
                     case "filled" -> fillOrder(order, event);
                     default -> cancelOrder(order, event, request);
                 }
+                findings.checkRule(
+                        Promise.MATCHING,
+                        event.hasText("contract", order.acceptance.getText("contract"))
+                                && event.hasText("side", order.acceptance.getText("side"))
+                                && event.hasText("effect", order.isOpening ? "open" : "close"),
+                        "contract, side and effect are those of the order",
+                        event);
                 if (order.openLots == 0) {
                     account.liveOrders.remove(orderId);
                 }
@@ -176,6 +183,12 @@ final class OrderCheck {
                 && event.hasText("side", request.getText("side"))
                 && (request.hasText("effect", "auto") || event.hasText("effect", request.getText("effect")));
         findings.checkRule(Promise.MATCHING, isAsRequested, "contract, side and effect are as requested", event);
+        findings.checkRule(
+                Promise.MATCHING,
+                event.hasText("time_in_force", "ioc")
+                        == (request.hasText("time_in_force", "ioc") || request.hasText("price", "")),
+                "time_in_force is as requested, and ioc for a market order",
+                event);
 
         var order = new AcceptedOrder(event, exchange);
         order.isAutomaticEffect = request.hasText("effect", "auto");

@@ -135,6 +135,11 @@ public final class Verifier {
     private void addTransfer(CsvRow response, CsvRow request) {
         String member = request.getText("member");
         long cents = request.getCents("amount");
+        findings.checkRule(
+                Promise.EXACTLY_ONCE,
+                response.getCents("amount") == cents,
+                "a transfer moves the requested amount",
+                response);
         long signedCents = request.hasText("type", "deposit") ? cents : -cents;
         Long earlierCents =
                 appliedTransfers.putIfAbsent(new TransferKey(member, request.getLong("order_id")), signedCents);

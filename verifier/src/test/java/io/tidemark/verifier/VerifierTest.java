@@ -63,6 +63,34 @@ class VerifierTest {
                 .hasMessageContaining(expectedMessage);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"side=sell", "contract=X2", "effect=close"})
+    void eventWithOtherTermsThanItsOrderIsFound(String field) throws IOException {
+        Map<String, String> order = script.placeOrder("A1", 1, "");
+        assertPlantedViolation(
+                () -> script.receiveRow(
+                        script.sendRequest(order, "type=cancel"), "type=cancelled reason=cancel_requested " + field),
+                Promise.MATCHING);
+    }
+
+    @Test
+    void iocOrderThatIsAcceptedForTheDayIsFound() throws IOException {
+        assertPlantedViolation(
+                () -> script.receiveRow(
+                        script.sendOrder("A1", 1, "time_in_force=ioc"),
+                        "type=accepted freeze_price=100 amount=10 time_in_force=day"),
+                Promise.MATCHING);
+    }
+
+    @Test
+    void transferThatIsAcknowledgedWithAnotherAmountIsFound() throws IOException {
+        assertPlantedViolation(
+                () -> script.receiveRow(
+                        script.sendRequest(Map.of(), "type=withdraw member=A order_id=1 amount=70"),
+                        "type=withdrawn amount=7"),
+                Promise.EXACTLY_ONCE);
+    }
+
     @Test
     void markOfAnUnknownContractHasNoEffect() throws IOException {
         script.sendRequest(Map.of(), "type=mark contract=NOTHING price=100");

@@ -15,9 +15,11 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +50,10 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     private final LongAdder eventCount = new LongAdder();
     private final LongAdder unansweredCount = new LongAdder();
     private final ClientPresence presence = new ClientPresence();
+    private final List<RejectedTransfer> rejectedTransfers = new ArrayList<>();
     private long markCount;
+
+    private record RejectedTransfer(HistoryRow request, long rejectionTimeUs) {}
 
     private static final class AccountHistory {
         final UnansweredRequests<HistoryRow> requests = new UnansweredRequests<>(Function.identity());
@@ -113,19 +119,30 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         new TreeMap<>(transfersByMember)
                 .values().stream()
                         .flatMap(UnansweredRequests::listRequests)
-                        .forEach(request -> checkUnansweredTransfer(request, logs));
+                        .forEach(request -> checkUnacknowledgedTransfer(
+                                request, presence::wasConnectedAt, "the history has no answer to its request", logs));
+        for (RejectedTransfer rejected : rejectedTransfers) {
+            checkUnacknowledgedTransfer(
+                    rejected.request(),
+                    timeUs -> timeUs >= rejected.request().timeUs() && timeUs <= rejected.rejectionTimeUs(),
+                    "its request was rejected",
+                    logs);
+        }
     }
 
-    /** Transfers have no sequence numbers, so only the logs reveal a missing acknowledgement. A client that has timed out gets none. */
-    private void checkUnansweredTransfer(HistoryRow request, ClusterChecker logs) {
+    /**
+     * Transfers have no sequence numbers, so only the logs reveal a missing acknowledgement. A client that has timed out gets none, and
+     * another client may repeat a rejected transfer, so it is due only at the times that {@code isDueAt} selects.
+     */
+    private void checkUnacknowledgedTransfer(
+            HistoryRow request, LongPredicate isDueAt, String problem, ClusterChecker logs) {
         TransferKey transfer = new TransferKey(request.member(), request.orderId());
         long cents = request.type() == HistoryType.DEPOSIT ? request.amount() : -request.amount();
         if (!transferredCents.containsKey(transfer)
-                && logs.findAcknowledgementUs(transfer, cents).stream().anyMatch(presence::wasConnectedAt)) {
+                && logs.findAcknowledgementUs(transfer, cents).stream().anyMatch(isDueAt)) {
             throw new Violation(
                     AuditedPromise.EXACTLY_ONCE,
-                    "%s changed the cash by %s, but the history has no answer to its request"
-                            .formatted(transfer, Money.format(cents)));
+                    "%s changed the cash by %s, but %s".formatted(transfer, Money.format(cents), problem));
         }
     }
 
@@ -141,10 +158,13 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     }
 
     private void addTransferRow(HistoryRow row) {
-        matchRequest(
+        HistoryRow request = matchRequest(
                 transfersByMember.computeIfAbsent(
                         row.member(), member -> new UnansweredRequests<>(Function.identity())),
                 row);
+        if (request != null && row.reason() != Reason.NONE) {
+            rejectedTransfers.add(new RejectedTransfer(request, row.timeUs()));
+        }
         if (row.type() == HistoryType.DEPOSITED || row.type() == HistoryType.WITHDRAWN) {
             long cents = row.type() == HistoryType.DEPOSITED ? row.amount() : -row.amount();
             TransferKey transfer = new TransferKey(row.member(), row.orderId());

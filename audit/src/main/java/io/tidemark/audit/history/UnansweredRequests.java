@@ -1,6 +1,8 @@
 package io.tidemark.audit.history;
 
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
@@ -52,13 +54,22 @@ final class UnansweredRequests<T> {
         return switch (request.type()) {
             case NEW, REPLACE ->
                 hasSameSchedule
-                        && (response.type() != HistoryType.ACCEPTED
-                                || (response.contract().equals(request.contract())
-                                        && response.side() == request.side()))
+                        && (response.type() != HistoryType.ACCEPTED || isAcceptedAsSent(request, response))
                         && isAbsentOrEqual(response.quantity(), request.quantity())
                         && isAbsentOrEqual(response.price(), request.price());
+            case DEPOSIT, WITHDRAW ->
+                hasSameSchedule
+                        && (response.reason() != Reason.NONE || isAbsentOrEqual(response.amount(), request.amount()));
             default -> hasSameSchedule;
         };
+    }
+
+    private static boolean isAcceptedAsSent(HistoryRow request, HistoryRow acceptance) {
+        boolean isIoc = request.timeInForce() == TimeInForce.IOC || request.price() == HistoryRow.ABSENT;
+        return acceptance.contract().equals(request.contract())
+                && acceptance.side() == request.side()
+                && (request.effect() == Effect.AUTO || acceptance.effect() == request.effect())
+                && (acceptance.timeInForce() == TimeInForce.IOC) == isIoc;
     }
 
     private static boolean isAbsentOrEqual(long responseValue, long requestValue) {

@@ -4,6 +4,8 @@ import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedPromise;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.history.HistoryType;
 import org.junit.jupiter.api.Test;
 
@@ -67,6 +69,33 @@ class HistoryCheckerTest {
 
         assertViolation(
                 AuditedPromise.EXACTLY_ONCE, "transfer 1 of member M answers no unanswered request", this::checkRows);
+    }
+
+    @Test
+    void detectsATransferThatIsAcknowledgedWithAnotherAmount() {
+        script.add(HistoryType.WITHDRAW, "", 1, 5).add(HistoryType.WITHDRAWN, "", 1, 6);
+
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
+    }
+
+    @Test
+    void detectsACloseThatIsAcceptedAsAnOpeningOrder() {
+        script.effect = Effect.CLOSE;
+        script.add(HistoryType.NEW, "A", 1, 5);
+        script.effect = Effect.OPEN;
+        script.add(HistoryType.ACCEPTED, "A", 1, 5);
+
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
+    }
+
+    @Test
+    void detectsAnIocOrderThatIsAcceptedForTheDay() {
+        script.timeInForce = TimeInForce.IOC;
+        script.add(HistoryType.NEW, "A", 1, 5);
+        script.timeInForce = TimeInForce.DAY;
+        script.add(HistoryType.ACCEPTED, "A", 1, 5);
+
+        assertViolation(AuditedPromise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
     }
 
     private void checkRows() {

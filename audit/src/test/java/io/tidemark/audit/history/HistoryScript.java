@@ -34,6 +34,7 @@ final class HistoryScript {
     long tradeId = 1;
     Side side = Side.BUY;
     Effect effect = Effect.OPEN;
+    TimeInForce timeInForce = TimeInForce.DAY;
 
     private final Map<String, Long> sequences = new HashMap<>();
 
@@ -60,7 +61,7 @@ final class HistoryScript {
                 price,
                 quantity * LOT_MARGIN_CENTS,
                 reason,
-                TimeInForce.DAY,
+                timeInForce,
                 0,
                 price));
         return this;

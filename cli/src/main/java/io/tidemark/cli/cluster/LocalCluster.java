@@ -94,7 +94,8 @@ public final class LocalCluster {
                 for (NodeProcess node : missingNodes) {
                     pids.put(node, node.start(launcher, javaOptions, List.of()));
                 }
-                awaitReadiness(pids.keySet(), timeout, () -> checkAreAlive(pids, launcher));
+                awaitReadiness(
+                        pids.keySet(), timeout, /* awaitsRestarts= */ false, () -> checkAreAlive(pids, launcher));
                 awaitIdleChannels();
             } catch (IOException | InterruptedException | CommandFailedException error) {
                 if (missingNodes.size() == nodes.size()) {
@@ -110,7 +111,7 @@ public final class LocalCluster {
 
     /** Waits until every node is ready, so that one replica of each group may be stopped. Works for any hosts. */
     public void awaitAllNodes(Duration timeout) throws IOException, InterruptedException {
-        awaitReadiness(Set.copyOf(nodes), timeout, () -> {});
+        awaitReadiness(Set.copyOf(nodes), timeout, /* awaitsRestarts= */ true, () -> {});
     }
 
     /** Returns the number of nodes that were running. */
@@ -209,7 +210,9 @@ public final class LocalCluster {
         }
     }
 
-    private void awaitReadiness(Set<NodeProcess> awaitedNodes, Duration timeout, LivenessCheck liveness)
+    /** Unless it {@code awaitsRestarts}, it fails at once on a replica that has failed in its process. */
+    private void awaitReadiness(
+            Set<NodeProcess> awaitedNodes, Duration timeout, boolean awaitsRestarts, LivenessCheck liveness)
             throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         long authenticationDeadlineNs = System.nanoTime() + AUTHENTICATION_TIMEOUT.toNanos();
@@ -220,7 +223,10 @@ public final class LocalCluster {
                         STATUS_TIMEOUT,
                         partial -> listUnready(awaitedNodes, partial).isEmpty()
                                 && hasEverySharedProcessResponded(partial));
-                checkNoReplicaHasFailed(statuses);
+                boolean hasTimedOut = System.nanoTime() - deadlineNs > 0;
+                if (hasTimedOut || !awaitsRestarts) {
+                    checkNoReplicaHasFailed(statuses);
+                }
                 List<String> unreadyNames = listUnready(awaitedNodes, statuses);
                 if (unreadyNames.isEmpty()) {
                     return;
@@ -231,7 +237,7 @@ public final class LocalCluster {
                 } else if (System.nanoTime() - Math.min(authenticationDeadlineNs, deadlineNs) > 0) {
                     throw new InvalidInputException(authenticationError.get());
                 }
-                if (System.nanoTime() - deadlineNs > 0) {
+                if (hasTimedOut) {
                     throw new CommandFailedException(
                             "not ready after " + timeout.toSeconds() + " s: " + String.join(", ", unreadyNames)
                                     + (!isLocal(cluster.topology().nodes().get(0))
@@ -352,16 +358,18 @@ public final class LocalCluster {
         }
     }
 
-    /** Only a restart of its process starts such a replica again, which is the operator's decision. */
     private void checkNoReplicaHasFailed(List<Optional<NodeStatus>> statuses) {
         for (ReplicaDefinition node : cluster.topology().nodes()) {
             if (hasFailed(node, statuses)) {
                 var process = new NodeProcess(cluster, node);
-                throw new CommandFailedException(node.name() + " has failed in the running process " + process.getName()
-                        + " (pid "
-                        + findProcessStatus(node, statuses).orElseThrow().pid() + "); see "
-                        + (isLocal(node) ? process.getLogFile() : "its log")
-                        + ", remove the cause, then stop that process and start it again");
+                throw new CommandFailedException(
+                        node.name() + " has failed in the running process " + process.getName()
+                                + " (pid "
+                                + findProcessStatus(node, statuses)
+                                        .orElseThrow()
+                                        .pid() + "); see "
+                                + (isLocal(node) ? process.getLogFile() : "its log")
+                                + " and remove the cause. The replica then restarts within 160 s, unless that log asks for a restart of the process");
             }
         }
     }
