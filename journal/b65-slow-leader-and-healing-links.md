@@ -23,3 +23,7 @@ may slow every leader, so it waits 60 s. A first version counted only a handover
 
 **Cost and limit.** A gateway whose packets are over 0.8 s late, and fall behind by a further 75 ms in each 100 ms, now counts as lost. Links whose last packets are 25 ms apart or more, and
 that heal in that order, still add 0.1 s each: no receiver can tell them from a slow gateway.
+
+**Why that follows from the fault model.** Take two runs. In one, the gateway stops, and its links were cut at different times before and heal in that order. In the other, the gateway runs,
+and its packets take 0.8 s or more. An engine receives the same packets at the same times in both, until the last link has healed. It must cancel within 1 s in the first run, and must not cancel in the second
+(`SilenceMonitorTest.peerWhosePacketsAreAllLateIsNotLost`). Only a bound on a packet's delay would separate them, and the fault model has none. Each link can add its 0.1 s once. Meanwhile the orders stay funded.

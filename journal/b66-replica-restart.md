@@ -19,3 +19,6 @@ We rejected ending the process: an entry that fails on all three replicas would 
 delete days within the retention, or to exhaust the heap of every node. The shard now returns by itself once there is space.
 
 **Cost.** Up to 64 MiB of records in the heap and in the snapshots of each shard replica while its archive disks are full.
+
+**Why no fix exists.** Every fill must be kept on two disks for the retention, the disks have no space, and the heap is finite. So the shard must stop taking fills. Pausing its input instead of stopping
+its replicas, as [B201](b201-pending-archive-segments.md) does, would end trading just the same, and `TidemarkReplicaNotReady` would not fire.

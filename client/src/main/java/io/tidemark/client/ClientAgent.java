@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,8 +44,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
     /** Covers a failover of a group that a caller can do without. */
     private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(3);
 
-    /** Work for the I/O thread, and the future that fails if it cannot run. */
-    private record Submission(CompletableFuture<?> response, Consumer<ClientCore> action) {}
+    /** Work for the I/O thread, the future that fails if it cannot run, and the quota of which it holds a permit until then. */
+    private record Submission(CompletableFuture<?> response, Consumer<ClientCore> action, Semaphore quota) {}
 
     private final PendingRequests<OrderEvent> orderRequests = new PendingRequests<>();
     private final PendingRequests<Reason> commands = new PendingRequests<>();
@@ -54,7 +55,14 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final CountDownLatch sessionsOpened = new CountDownLatch(1);
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
     private final Thread thread = new Thread(this::runEventLoop, "tidemark-client");
-    private final BlockingQueue<Submission> submissions;
+    private final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
+
+    // Each kind of submission has its own bound, so that a flood of orders keeps out neither a cancel nor a cancel-all.
+    private final Semaphore newOrderQuota;
+    private final Semaphore commandQuota;
+    private final Semaphore callQuota;
+
+    private final List<GatewayBacklog> backlogsByGateway;
     private final Duration requestTimeout;
     private final DirectoryCache directory;
     private final EventListener listener;
@@ -71,8 +79,13 @@ final class ClientAgent implements CoreListener, AdminCaller {
         this.directory = directory;
         this.listener = listener;
         requestTimeout = config.requestTimeout();
-        submissions = new LinkedBlockingQueue<>(config.queueCapacity());
+        newOrderQuota = new Semaphore(config.queueCapacity());
+        commandQuota = new Semaphore(config.queueCapacity());
+        callQuota = new Semaphore(Math.max(config.queueCapacity(), getLayout().getGroupCount()));
         core = new ClientCore(group -> config, options, directory.getDirectory(), this);
+        backlogsByGateway = IntStream.range(0, getLayout().gatewayCount())
+                .mapToObj(gateway -> new GatewayBacklog(core, gateway, config.queueCapacity(), requestTimeout))
+                .toList();
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
         if (options.resumePoint() != null) {
@@ -101,26 +114,37 @@ final class ClientAgent implements CoreListener, AdminCaller {
         }
     }
 
-    CompletableFuture<OrderEvent> submitNewOrder(int gateway, PendingRequests.Sender sender) {
-        return submitRequest(orderRequests.createRequest(gateway, createTimeout(gateway, requestTimeout), sender));
+    CompletableFuture<OrderEvent> submitNewOrder(int gateway, Order order, PendingRequests.Sender sender) {
+        var request = orderRequests.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
+        return submitToGateway(gateway, request, order);
     }
 
     /** Submits a cancel or a replace, whose response waits for the order's engine. */
     CompletableFuture<OrderEvent> submitOrderChange(
             Directory.Account account, long orderId, PendingRequests.Sender sender) {
         var expiry = createTimeout(requestTimeout, () -> describeAwaitedGroup(account, orderId));
-        return submitRequest(orderRequests.createRequest(account.gateway(), expiry, sender));
+        return submitToGateway(account.gateway(), orderRequests.createRequest(account.gateway(), expiry, sender), null);
+    }
+
+    CompletableFuture<Reason> submitMassCancel(int gateway, PendingRequests.Sender sender) {
+        return submitToGateway(
+                gateway, commands.createRequest(gateway, createTimeout(gateway, requestTimeout), sender), null);
     }
 
     CompletableFuture<Reason> submitCommand(int group, Duration extraTimeout, PendingRequests.Sender sender) {
         return submitRequest(
-                commands.createRequest(group, createTimeout(group, requestTimeout.plus(extraTimeout)), sender));
+                commands.createRequest(group, createTimeout(group, requestTimeout.plus(extraTimeout)), sender),
+                commandQuota);
     }
 
-    /** Runs {@code task} on the I/O thread, behind the requests that were submitted before. */
+    /** Runs {@code task} on the I/O thread, once the core has all requests that were submitted before. */
     <T> CompletableFuture<T> submitTask(Function<ClientCore, T> task) {
         var result = new CompletableFuture<T>();
-        submit(new Submission(result, target -> result.complete(task.apply(target))));
+        Consumer<ClientCore> action = target -> {
+            backlogsByGateway.forEach(GatewayBacklog::sendAllRequests);
+            result.complete(task.apply(target));
+        };
+        submit(new Submission(result, action, callQuota));
         return result;
     }
 
@@ -169,6 +193,14 @@ final class ClientAgent implements CoreListener, AdminCaller {
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
         OrderEvent event = OrderEvent.decode(message, directory.getDirectory());
         liveOrders.applyEvent(event);
+        if (requestId != NO_REQUEST) {
+            long nowNs = System.nanoTime();
+            SendWindow window = backlogsByGateway.get(gateway).getWindow();
+            window.recordResponse(nowNs);
+            if (event.reason() == Reason.OVERLOADED) {
+                window.recordRejection(orderRequests.getElapsedNs(requestId, nowNs), nowNs);
+            }
+        }
         listener.onEvent(event);
         orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
     }
@@ -239,7 +271,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     private <R> CompletableFuture<R> submitCall(int group, AdminRequest<R> request, PendingRequests.Expiry expiry) {
         Objects.checkIndex(group, getLayout().getGroupCount());
-        return submitRequest(adminCalls.createRequest(group, expiry, target -> target.sendAdminCall(group, request)))
+        return submitRequest(
+                        adminCalls.createRequest(group, expiry, target -> target.sendAdminCall(group, request)),
+                        callQuota)
                 .thenApplyAsync(body -> AdminJson.readResult(body, request));
     }
 
@@ -267,17 +301,29 @@ final class ClientAgent implements CoreListener, AdminCaller {
         return engine + " of order " + orderId + "; its gateway is responding";
     }
 
-    private <T> CompletableFuture<T> submitRequest(PendingRequests<T>.Request request) {
-        submit(new Submission(request.response, request::sendTo));
+    private <T> CompletableFuture<T> submitRequest(PendingRequests<T>.Request request, Semaphore quota) {
+        submit(new Submission(request.response, request::sendTo, quota));
+        return request.response;
+    }
+
+    private <T> CompletableFuture<T> submitToGateway(
+            int gateway, PendingRequests<T>.Request request, @Nullable Order newOrder) {
+        submit(new Submission(
+                request.response,
+                unused -> backlogsByGateway.get(gateway).addRequest(request, newOrder),
+                newOrder == null ? commandQuota : newOrderQuota));
         return request.response;
     }
 
     private void submit(Submission submission) {
-        if (!submissions.offer(submission)) {
+        if (!submission.quota().tryAcquire()) {
             submission
                     .response()
                     .completeExceptionally(new RequestNotSentException("the submission queue is full", null));
-        } else if (isClosed) {
+            return;
+        }
+        submissions.add(submission);
+        if (isClosed) {
             failSubmissions();
         } else {
             core.wakeUp();
@@ -318,8 +364,10 @@ final class ClientAgent implements CoreListener, AdminCaller {
     }
 
     private void sendSubmissions() {
+        backlogsByGateway.forEach(GatewayBacklog::sendDueRequests);
         List<Submission> requests = new ArrayList<>();
         submissions.drainTo(requests);
+        requests.forEach(request -> request.quota().release());
         requests.forEach(request -> request.action().accept(core));
         core.flush();
     }
@@ -328,6 +376,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         isClosed = true;
         Throwable cause = failure;
         failSubmissions();
+        backlogsByGateway.forEach(backlog -> backlog.failAll(new RequestNotSentException(describeClosure(), cause)));
         var unknown = new OutcomeUnknownException(describeClosure(), cause);
         List.of(orderRequests, commands, adminCalls).forEach(requests -> requests.failAll(unknown));
         sessionsOpened.countDown();
@@ -340,6 +389,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     private void failSubmissions() {
         for (var request = submissions.poll(); request != null; request = submissions.poll()) {
+            request.quota().release();
             request.response().completeExceptionally(new RequestNotSentException(describeClosure(), failure));
         }
     }

@@ -10,7 +10,6 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import java.io.IOException;
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -59,6 +58,7 @@ public final class MemberClient implements AutoCloseable {
         long price = WireDecimals.encodePrice(order.price());
         return agent.submitNewOrder(
                 account.gateway(),
+                order,
                 core -> core.sendOrder(
                         account.gateway(),
                         account.index(),
@@ -96,9 +96,8 @@ public final class MemberClient implements AutoCloseable {
     /** Cancels the account's live orders. The future gives {@code NONE} once none of them can trade. Each has an event. */
     public CompletableFuture<Reason> cancelAllOrders(String accountName) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.submitCommand(
+        return agent.submitMassCancel(
                 account.gateway(),
-                Duration.ZERO,
                 core -> core.sendMassCancel(
                         account.gateway(),
                         account.member().index(),

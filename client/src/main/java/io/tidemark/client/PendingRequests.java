@@ -39,6 +39,10 @@ final class PendingRequests<T> {
             this.sender = sender;
         }
 
+        long getElapsedNs(long nowNs) {
+            return nowNs - submitTimeNs;
+        }
+
         void sendTo(ClientCore core) {
             try {
                 long requestId = sender.send(core);
@@ -67,6 +71,12 @@ final class PendingRequests<T> {
         return new Request(group, expiry, sender);
     }
 
+    /** Returns the time since the request's submission, or {@link Long#MAX_VALUE} if it has been answered or has timed out. */
+    long getElapsedNs(long requestId, long nowNs) {
+        Request request = requestsById.get(requestId);
+        return request == null ? Long.MAX_VALUE : request.getElapsedNs(nowNs);
+    }
+
     /** Returns the future of the request, unless it has been answered or has timed out. */
     Optional<CompletableFuture<T>> removeRequest(long requestId) {
         return Optional.ofNullable(requestsById.remove(requestId)).map(request -> request.response);
@@ -76,7 +86,7 @@ final class PendingRequests<T> {
         for (var entries = requestsById.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<Long, Request> entry = entries.next();
             Request request = entry.getValue();
-            String cause = request.expiry.findCause(nowNs - request.submitTimeNs);
+            String cause = request.expiry.findCause(request.getElapsedNs(nowNs));
             if (cause != null) {
                 listener.onTimeout(request.group, entry.getKey());
                 entries.remove();

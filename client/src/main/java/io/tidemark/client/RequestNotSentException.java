@@ -3,7 +3,7 @@ package io.tidemark.client;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** A request never left the client, because its queue was full or the client was closed. It has no effect. */
+/** A request never left the client, because its queue was full, its gateway was overloaded or the client was closed. It has no effect. */
 public final class RequestNotSentException extends IOException {
     private static final long serialVersionUID = 1;
 

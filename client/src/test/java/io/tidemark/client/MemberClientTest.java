@@ -14,6 +14,8 @@ import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.AccountSnapshotEncoder;
 import io.tidemark.protocol.wire.AdminCallDecoder;
+import io.tidemark.protocol.wire.CancelOrderDecoder;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
@@ -34,6 +36,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.AfterEach;
@@ -46,6 +50,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(30)
 class MemberClientTest {
     private static final long FIRST_POSITION = 40;
+    private static final int FLOOD_ORDER_COUNT = 5_000;
 
     private final BlockingQueue<OrderEvent> events = new LinkedBlockingQueue<>();
 
@@ -307,6 +312,87 @@ class MemberClientTest {
     }
 
     @Test
+    void movedFollowersAreFoundWhileTheLeaderRunsAndServeOtherGroupsToo() throws Exception {
+        connectClient(group.createConfig());
+        ScriptedNode movedFollower = group.moveNode(group.secondLeader);
+        group.moveNode(group.thirdLeader);
+
+        movedFollower.awaitLogon();
+        leader.close();
+        movedFollower.becomeLeader(2);
+
+        assertThat(movedFollower.expectMessage(new OpenSessionDecoder()).clientId())
+                .isEqualTo(clientId);
+        var unused = client.cancelAtEngines("M1", null);
+        movedFollower.expectMessage(new AdminCallDecoder());
+    }
+
+    /** The listener blocks the I/O thread, as a backlog of a flood does. */
+    @Test
+    void ordersThatFillTheSubmissionQueueLeaveRoomForCancelAtEngines() throws Exception {
+        var isQueueFull = new CompletableFuture<Boolean>();
+        connectClient(group.createConfig().withQueueCapacity(2), SessionOptions.TRADING, event -> {
+            events.add(event);
+            isQueueFull.join();
+        });
+        leader.sendEvent(FIRST_POSITION + 1, event -> event.sequence(1));
+        events.take();
+        List<CompletableFuture<OrderEvent>> responses = placeOrders(1, 3, Effect.OPEN);
+
+        var result = client.cancelAtEngines("M1", null);
+        isQueueFull.complete(true);
+
+        assertThatThrownBy(responses.get(2)::join).hasMessageContaining("the submission queue is full");
+        assertThat(result).isNotDone();
+        leader.skipToFrame(AdminCallDecoder.TEMPLATE_ID);
+    }
+
+    @Test
+    void overloadRefusesTheOrdersAheadOfACancelButNoFirstClose() throws Exception {
+        connectClient(group.createConfig());
+        List<CompletableFuture<OrderEvent>> flood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
+        List<CompletableFuture<OrderEvent>> closes = placeOrders(FLOOD_ORDER_COUNT + 1, 2, Effect.CLOSE);
+        var unused = client.cancelOrder("A1", 2);
+        leader.expectMessage(new RequestBatchDecoder());
+        TimeUnit.NANOSECONDS.sleep(SendWindow.MIN_REJECTION_DELAY_NS);
+
+        leader.sendEvent(
+                FIRST_POSITION + 1,
+                event -> event.requestId(clientId).eventType(EventType.REJECTED).reason(Reason.OVERLOADED));
+
+        for (CompletableFuture<OrderEvent> refused : List.of(flood.get(FLOOD_ORDER_COUNT - 1), closes.get(1))) {
+            assertThatThrownBy(refused::join)
+                    .hasCauseInstanceOf(RequestNotSentException.class)
+                    .hasMessageContaining("gateway-0 is overloaded");
+        }
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID))
+                .isSorted()
+                .hasSizeLessThan(2 * SendWindow.MIN_SIZE)
+                .endsWith(FLOOD_ORDER_COUNT + 1L);
+    }
+
+    @Test
+    void cancelAtEnginesRetractsTheOrdersThatWaitForTheWindow() throws Exception {
+        connectClient(group.createConfig());
+        var unusedFlood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
+
+        var unusedResponses = List.of(client.cancelAtEngines("M1", null), client.cancelOrder("A1", 1));
+
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+    }
+
+    @Test
+    void closingFailsTheOrdersThatWaitForTheWindow() throws Exception {
+        connectClient(group.createConfig());
+        List<CompletableFuture<OrderEvent>> flood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
+        leader.expectMessage(new RequestBatchDecoder());
+
+        client.close();
+
+        assertThat(flood).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+
+    @Test
     void timeoutIsAnUnknownOutcomeAndTheLateEventStillArrives() throws Exception {
         connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
         var response = placeAndExpectOrder(1);
@@ -441,7 +527,12 @@ class MemberClientTest {
     }
 
     private OpenSessionDecoder connectClient(ClientConfig config, SessionOptions options) throws Exception {
-        var connection = new FutureTask<>(() -> MemberClient.connect(config, options, events::add));
+        return connectClient(config, options, events::add);
+    }
+
+    private OpenSessionDecoder connectClient(ClientConfig config, SessionOptions options, EventListener listener)
+            throws Exception {
+        var connection = new FutureTask<>(() -> MemberClient.connect(config, options, listener));
         new Thread(connection).start();
         OpenSessionDecoder open = leader.expectMessage(new OpenSessionDecoder());
         clientId = open.clientId();
@@ -457,6 +548,27 @@ class MemberClientTest {
         assertThat(leader.expectMessage(new RequestBatchDecoder()).firstRequestId())
                 .isEqualTo(clientId + orderId - 1);
         return response;
+    }
+
+    private List<CompletableFuture<OrderEvent>> placeOrders(long firstOrderId, int orderCount, Effect effect) {
+        return LongStream.range(firstOrderId, firstOrderId + orderCount)
+                .mapToObj(orderId -> client.placeOrder(
+                        Order.createMarket("A1", orderId, "ESZ", Side.BUY, 1).withEffect(effect)))
+                .toList();
+    }
+
+    /** Receives batches up to the one with a request of {@code templateId}, and returns the ids of their new orders. */
+    private List<Long> listOrderIdsBefore(int templateId) throws InterruptedException {
+        List<Long> orderIds = new ArrayList<>();
+        while (true) {
+            UnsafeBuffer batch = leader.skipToFrame(RequestBatchDecoder.TEMPLATE_ID);
+            orderIds.addAll(listOrderIds(batch));
+            for (int offset = 0; offset < batch.capacity(); offset += Messages.getFixedLength(batch, offset)) {
+                if (Messages.getTemplateId(batch, offset) == templateId) {
+                    return orderIds;
+                }
+            }
+        }
     }
 
     private static List<Long> listOrderIds(UnsafeBuffer batch) {

@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.core.ClientConfig;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.wire.AdminCallDecoder;
@@ -64,6 +65,22 @@ class OperatorClientTest {
                 reply -> reply.correlationId(callId).status(AdminStatus.OK).putBody(body, 0, body.length));
 
         assertThat(response.join()).containsExactly(5L);
+    }
+
+    @Test
+    void groupWhoseNodesHaveAllMovedIsFoundThroughASeed() throws Exception {
+        try (ScriptedNode seed = group.createSeed();
+                var seededClient = OperatorClient.connect(
+                        ClientConfig.create(List.of(seed.getEndpoint()), List.of(ScriptedNode.TOKEN)))) {
+            ScriptedNode movedLeader = group.moveNode(group.firstLeader);
+            group.moveNode(group.secondLeader);
+            group.moveNode(group.thirdLeader);
+            movedLeader.becomeLeader(2);
+
+            var unused = seededClient.withdrawFunds("M1", 7, BigDecimal.ONE);
+
+            assertThat(openSessionAndExpectTransfer(movedLeader).transferId()).isEqualTo(7);
+        }
     }
 
     private static TransferDecoder openSessionAndExpectTransfer(ScriptedNode leader) throws InterruptedException {

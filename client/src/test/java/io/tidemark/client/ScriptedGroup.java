@@ -33,6 +33,11 @@ final class ScriptedGroup implements AutoCloseable {
         return replacement;
     }
 
+    /** Returns a further node that serves the directory. The caller closes it. */
+    ScriptedNode createSeed() throws IOException {
+        return new ScriptedNode(this::writeDirectory);
+    }
+
     /** Open connections stay. */
     void refuseConnections() {
         nodes.forEach(ScriptedNode::refuseConnections);

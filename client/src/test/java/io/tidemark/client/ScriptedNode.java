@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -48,6 +49,7 @@ final class ScriptedNode implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final List<Socket> clients = new CopyOnWriteArrayList<>();
     private final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+    private final CountDownLatch firstLogon = new CountDownLatch(1);
     private final Consumer<DirectoryEncoder> writeDirectory;
     private Socket lastSource;
     private long leaderTerm;
@@ -60,6 +62,10 @@ final class ScriptedNode implements AutoCloseable {
 
     Endpoint getEndpoint() {
         return new Endpoint(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
+    }
+
+    void awaitLogon() throws InterruptedException {
+        firstLogon.await();
     }
 
     synchronized void becomeLeader(long term) {
@@ -131,6 +137,7 @@ final class ScriptedNode implements AutoCloseable {
             CloseHelper.close(client);
         } else if (logon.tokens().next().token().equals(TOKEN)) {
             clients.add(client);
+            firstLogon.countDown();
             sendFrame(client, Messages.encode(new LogonAcceptedEncoder(), accepted -> accepted.clusterId(CLUSTER_ID)));
             sendStatus(client);
         } else {

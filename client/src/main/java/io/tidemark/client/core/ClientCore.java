@@ -62,6 +62,7 @@ public final class ClientCore implements Closeable {
     private final Directory directory;
     private final CoreListener listener;
     private final Selector selector;
+    private final AddressBook addressBook;
     private final @Nullable GroupSession[] sessionsByGroup;
     private GroupSession[] sessions = {};
     private long lastCallId;
@@ -83,6 +84,7 @@ public final class ClientCore implements Closeable {
         this.listener = listener;
         sessionsByGroup = new GroupSession[directory.getLayout().getGroupCount()];
         selector = Selector.open();
+        addressBook = new AddressBook(directory, selector, listener::onDirectory);
     }
 
     public GroupLayout getLayout() {
@@ -115,6 +117,16 @@ public final class ClientCore implements Closeable {
     /** Returns whether the connections to most replicas have failed, or no replica has led for {@code leaderTimeout}. */
     public boolean isGroupUnavailable(int group, Duration leaderTimeout) {
         return getSession(group).getTracker().isUnavailable(leaderTimeout.toNanos());
+    }
+
+    /** Returns the id that the next order request or mark to {@code group} gets. */
+    public long getNextRequestId(int group) {
+        return getSession(group).getRequests().getTailId();
+    }
+
+    /** Returns the id below which {@code group} is known to have applied the order requests or marks. */
+    public long getAppliedRequestId(int group) {
+        return getSession(group).getRequests().getAppliedId();
     }
 
     /** {@code price} is {@code Messages.NO_PRICE} for a market order. */
@@ -255,6 +267,7 @@ public final class ClientCore implements Closeable {
                 session.getTracker().runTimers(nowNs);
                 session.getCalls().releaseDeferredCalls();
             }
+            addressBook.runTimers(nowNs);
         }
         if (hasDeferredRequests && timeoutMs > 0) {
             LockSupport.parkNanos(DEFERRED_WRITE_POLL_NS);
@@ -278,6 +291,7 @@ public final class ClientCore implements Closeable {
         for (GroupSession session : sessions) {
             session.getTracker().close();
         }
+        addressBook.close();
         selector.close();
     }
 
@@ -291,7 +305,9 @@ public final class ClientCore implements Closeable {
     }
 
     private GroupSession addSession(int group) {
-        var session = new GroupSession(group, configByGroup.apply(group), options, directory, selector, listener);
+        var session = new GroupSession(
+                group, configByGroup.apply(group), options, directory, addressBook, selector, listener);
+        addressBook.addTracker(session.getTracker());
         sessionsByGroup[group] = session;
         sessions = ArrayUtil.add(sessions, session);
         nextTimerNs = System.nanoTime();

@@ -37,6 +37,7 @@ public final class Directory {
     private final long contractVersion;
     private final GroupLayout layout;
     private final List<Endpoint> nodes;
+    private final List<Endpoint> announcedNodes;
     private final List<Contract> contracts;
     private final Map<String, Contract> contractsByName;
     private final Map<String, Member> membersByName;
@@ -48,6 +49,7 @@ public final class Directory {
         contractVersion = message.contractVersion();
         layout = new GroupLayout(message.gatewayCount(), message.engineCount(), message.shardCount());
         nodes = new ArrayList<>();
+        announcedNodes = nodes;
         contracts = new ArrayList<>();
         contractsByName = new HashMap<>();
         membersByName = new LinkedHashMap<>();
@@ -86,6 +88,7 @@ public final class Directory {
 
     private Directory(Directory source, List<Endpoint> nodes, Directory contractSource) {
         this.nodes = List.copyOf(nodes);
+        announcedNodes = source.announcedNodes;
         clusterId = source.clusterId;
         layout = source.layout;
         contractVersion = contractSource.contractVersion;
@@ -133,6 +136,11 @@ public final class Directory {
     /** Returns three addresses for each group, in group order. */
     public List<Endpoint> getNodes() {
         return Collections.unmodifiableList(nodes);
+    }
+
+    /** Returns the addresses from before any {@link #withNodes}. */
+    List<Endpoint> getAnnouncedNodes() {
+        return announcedNodes;
     }
 
     public List<Endpoint> getReplicas(int group) {

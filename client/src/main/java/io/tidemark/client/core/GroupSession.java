@@ -62,6 +62,7 @@ final class GroupSession implements LeaderTracker.Listener {
             ClientConfig config,
             SessionOptions options,
             Directory directory,
+            AddressBook addressBook,
             Selector selector,
             CoreListener listener) {
         this.group = group;
@@ -69,7 +70,7 @@ final class GroupSession implements LeaderTracker.Listener {
         isGateway = directory.getLayout().getRole(group) == Role.GATEWAY;
         mode = options.mode();
         eventPosition = options.getStartPosition(group);
-        tracker = new LeaderTracker(group, config, directory, selector, this);
+        tracker = new LeaderTracker(group, config, addressBook, selector, this);
         long clientId = new SecureRandom().nextLong(ClientCore.MIN_CLIENT_ID, SessionProtocol.MAX_CLIENT_ID);
         requests = new RequestQueue(clientId, config.queueCapacity());
         calls = new CallQueue(config.queueCapacity());

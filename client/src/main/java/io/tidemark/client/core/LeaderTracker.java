@@ -51,6 +51,7 @@ final class LeaderTracker {
     private final int group;
     private final ClientConfig config;
     private final Selector selector;
+    private final AddressBook addressBook;
     private final long expectedClusterId;
     private final Listener listener;
     private final Replica[] replicas;
@@ -64,13 +65,14 @@ final class LeaderTracker {
     private long leaderlessNs;
     private long leaderSilenceNs;
 
-    LeaderTracker(int group, ClientConfig config, Directory directory, Selector selector, Listener listener) {
+    LeaderTracker(int group, ClientConfig config, AddressBook addressBook, Selector selector, Listener listener) {
         this.group = group;
         this.config = config;
         this.selector = selector;
         this.listener = listener;
-        expectedClusterId = directory.getClusterId();
-        replicas = directory.getReplicas(group).stream().map(Replica::new).toArray(Replica[]::new);
+        this.addressBook = addressBook;
+        expectedClusterId = addressBook.getClusterId();
+        replicas = addressBook.getReplicas(group).stream().map(Replica::new).toArray(Replica[]::new);
     }
 
     /** Returns the connection to the replica that claims to lead in the highest term, or null if there is none. */
@@ -148,6 +150,34 @@ final class LeaderTracker {
         return contractVersion;
     }
 
+    ClientConfig getConfig() {
+        return config;
+    }
+
+    /** Counts those without a logon for {@link #ADDRESS_REFRESH_DELAY_NS}. */
+    int countUnreachableReplicas(long nowNs) {
+        int count = 0;
+        for (Replica replica : replicas) {
+            count += nowNs - replica.loggedOnNs > ADDRESS_REFRESH_DELAY_NS ? 1 : 0;
+        }
+        return count;
+    }
+
+    Stream<NodeConnection> listLoggedOnConnections() {
+        return Stream.of(replicas).filter(Replica::isLoggedOn).map(replica -> replica.connection);
+    }
+
+    /** Takes the address book's addresses for the replicas that are not logged on. */
+    void updateAddresses() {
+        List<Endpoint> endpoints = addressBook.getReplicas(group);
+        for (int index = 0; index < replicas.length; index++) {
+            if (!replicas[index].isLoggedOn() && !replicas[index].endpoint.equals(endpoints.get(index))) {
+                replicas[index].connection.close();
+                replicas[index] = new Replica(endpoints.get(index));
+            }
+        }
+    }
+
     String describeState() {
         return Stream.of(replicas)
                 .map(replica -> replica.connection.describeState())
@@ -178,15 +208,6 @@ final class LeaderTracker {
         }
     }
 
-    private void updateAddresses(List<Endpoint> endpoints) {
-        for (int index = 0; index < replicas.length; index++) {
-            if (!replicas[index].isLoggedOn() && !replicas[index].endpoint.equals(endpoints.get(index))) {
-                replicas[index].connection.close();
-                replicas[index] = new Replica(endpoints.get(index));
-            }
-        }
-    }
-
     private final class Replica implements NodeConnection.Listener {
         final Endpoint endpoint;
         final NodeConnection connection;
@@ -194,6 +215,7 @@ final class LeaderTracker {
         /** A node announces a new address once the replica has moved, so the request is repeated while there is no leader. */
         long nextAddressRequestNs;
 
+        long loggedOnNs = System.nanoTime();
         boolean hasLoggedOn;
         boolean isLeader;
         long term;
@@ -206,6 +228,7 @@ final class LeaderTracker {
         }
 
         void runTimers(long nowNs) throws SessionRefusedException {
+            loggedOnNs = isLoggedOn() ? nowNs : loggedOnNs;
             if (connection.isOpen()) {
                 connection.runTimers(nowNs);
                 if (hasLoggedOn
@@ -213,8 +236,7 @@ final class LeaderTracker {
                         && nowNs - leaderSeenNs > ADDRESS_REFRESH_DELAY_NS) {
                     // The leader may be a replica that has moved to another host.
                     nextAddressRequestNs = nowNs + ADDRESS_REFRESH_INTERVAL_NS;
-                    connection.sendNow(
-                            Messages.encode(new DirectoryRequestEncoder(), request -> request.omitAccounts(Flag.TRUE)));
+                    connection.sendNow(AddressBook.encodeAddressRequest());
                 }
             } else if (connection.getFailure() instanceof SessionRefusedException refusal && refusal.isPermanent()) {
                 throw refusal;
@@ -260,7 +282,7 @@ final class LeaderTracker {
             if (Messages.getTemplateId(buffer, offset) == DirectoryDecoder.TEMPLATE_ID) {
                 var directory =
                         new Directory(expectedClusterId, Messages.wrapDecoder(new DirectoryDecoder(), buffer, offset));
-                updateAddresses(directory.getReplicas(group));
+                addressBook.updateAddresses(directory);
                 listener.onDirectory(directory, this == leader);
             } else if (this == leader) {
                 leaderSilenceNs = 0;

@@ -79,6 +79,10 @@ final class RequestQueue {
         return appliedId;
     }
 
+    long getTailId() {
+        return tailId;
+    }
+
     long getSendId() {
         return sendId;
     }

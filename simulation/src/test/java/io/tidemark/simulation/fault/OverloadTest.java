@@ -35,6 +35,7 @@ class OverloadTest {
         assertThat((double) rejectedCount).isGreaterThan(excessCount / 2);
     }
 
+    /** The simulated client sends every order, as a FIX engine does. */
     @Test
     @ExpectedToFail(
             value = "B62: cancels wait behind excess that takes longer to reject than to send",

@@ -1,0 +1,90 @@
+package io.tidemark.client;
+
+import io.tidemark.client.core.ClientCore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The requests to one gateway that have no request id yet, because a new order among them waits for the {@link SendWindow}. They keep
+ * their order. Only the I/O thread may call.
+ */
+final class GatewayBacklog {
+    /** After this time an order is sent in any case, so that a gateway which has reported no overload sees the whole load. */
+    private static final Duration MAX_WAIT = Duration.ofSeconds(3);
+
+    private record Entry(
+            PendingRequests<?>.Request request, @Nullable Order newOrder) {}
+
+    private final Queue<Entry> entries = new ArrayDeque<>();
+    private final SendWindow window = new SendWindow(System.nanoTime());
+    private final ClientCore core;
+    private final int gateway;
+    private final int capacity;
+    private final long maxWaitNs;
+
+    // They are shared, because a stack trace for each order of a flood would delay the I/O thread.
+    private final RequestNotSentException overloadError;
+    private final RequestNotSentException capacityError;
+
+    GatewayBacklog(ClientCore core, int gateway, int capacity, Duration requestTimeout) {
+        this.core = core;
+        this.gateway = gateway;
+        this.capacity = capacity;
+        maxWaitNs = Math.min(MAX_WAIT.toNanos(), requestTimeout.toNanos());
+        String name = core.getLayout().getGroupName(gateway);
+        overloadError = new RequestNotSentException(name + " is overloaded", null);
+        capacityError = new RequestNotSentException("the queue is full for " + name, null);
+    }
+
+    SendWindow getWindow() {
+        return window;
+    }
+
+    /** {@code newOrder} is null for any other request. New orders leave room for those. */
+    void addRequest(PendingRequests<?>.Request request, @Nullable Order newOrder) {
+        long waitingCount = entries.size() + core.getNextRequestId(gateway) - core.getAppliedRequestId(gateway);
+        if (!entries.isEmpty() && waitingCount >= (newOrder == null ? 2L * capacity : capacity)) {
+            request.response.completeExceptionally(capacityError);
+        } else {
+            entries.add(new Entry(request, newOrder));
+            sendDueRequests();
+        }
+    }
+
+    /** Without a responsive leader, all requests wait in the core. */
+    void sendDueRequests() {
+        for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+            long nowNs = System.nanoTime();
+            SendWindow.Decision decision = entry.newOrder() == null
+                    ? SendWindow.Decision.SEND
+                    : window.decideOrder(
+                            entry.newOrder(), core.getNextRequestId(gateway), core.getAppliedRequestId(gateway), nowNs);
+            if (decision == SendWindow.Decision.WAIT
+                    && entry.request().getElapsedNs(nowNs) < maxWaitNs
+                    && core.isSessionResponsive(gateway)) {
+                return;
+            }
+            entries.remove();
+            if (decision == SendWindow.Decision.REFUSE) {
+                entry.request().response.completeExceptionally(overloadError);
+            } else {
+                entry.request().sendTo(core);
+            }
+        }
+    }
+
+    void sendAllRequests() {
+        while (!entries.isEmpty()) {
+            entries.remove().request().sendTo(core);
+        }
+    }
+
+    void failAll(IOException error) {
+        while (!entries.isEmpty()) {
+            entries.remove().request().response.completeExceptionally(error);
+        }
+    }
+}
