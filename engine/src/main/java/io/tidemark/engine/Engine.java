@@ -173,6 +173,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 lots,
                 reporter,
                 marks);
+        holder.setDeadlineExtender(claimId -> claimId < 0 ? 0 : matcher.extendDeadline(Math.toIntExact(claimId)));
         limitCheck = new LimitCheck(lots, deferredOrders, holder, matcher, reporter);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
         dayCloser = new DayCloser(

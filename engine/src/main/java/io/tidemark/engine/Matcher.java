@@ -12,6 +12,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Matches orders in price-time priority. An opening order trades only once its freeze, plus a top-up from the engine's
@@ -32,6 +33,9 @@ final class Matcher {
 
     /** An order may visit this many makers without a budget, so that an ordinary one never waits for a sweep of another contract. */
     private static final int MAX_GUARANTEED_MAKER_COUNT = 8;
+
+    /** A channel selects another route about 400 ms after a link has broken. */
+    private static final long TOP_UP_EXTENSION_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private final int engine;
     private final int engineCount;
@@ -185,6 +189,14 @@ final class Matcher {
             hasResumed = true;
         }
         return hasResumed;
+    }
+
+    /** Returns until when the account's claim waits on after its timeout, so that one broken link cancels no order. */
+    long extendDeadline(int account) {
+        BookOrder order = waitingOrders.getFirstOrder(account);
+        return reporter.isShardResponsive(waitingOrders.getMakerMember(account, getMember(order)))
+                ? order.getDeadlineNs() + TOP_UP_EXTENSION_NS
+                : 0;
     }
 
     void onClaimResolved(int account, ClaimResult result) {

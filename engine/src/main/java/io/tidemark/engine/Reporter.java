@@ -143,6 +143,10 @@ final class Reporter {
         Snapshots.readLongs(input, fillCountsByShard);
     }
 
+    boolean isShardResponsive(int owner) {
+        return sink.isResponsive(layout.getShardGroup(layout.getOwnerShard(owner)));
+    }
+
     private boolean isShardFull(int owner) {
         return sink.isFull(layout.getShardGroup(layout.getOwnerShard(owner)));
     }

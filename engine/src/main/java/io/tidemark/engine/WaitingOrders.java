@@ -62,6 +62,11 @@ final class WaitingOrders {
         makerMembersByAccount.put(account, member);
     }
 
+    /** Returns the member of the resting order that the account waits for, or {@code defaultMember} if it waits for none. */
+    int getMakerMember(int account, int defaultMember) {
+        return makerMembersByAccount.getOrDefault(account, defaultMember);
+    }
+
     /** Ends the account's wait for a resting order, and returns that order's member or {@link #NO_MEMBER}. */
     int removeMakerMember(int account) {
         return Objects.requireNonNullElse(makerMembersByAccount.remove(account), NO_MEMBER);

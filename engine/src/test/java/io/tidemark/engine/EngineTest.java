@@ -85,6 +85,9 @@ class EngineTest {
     void lateTopUpCancelsTheOrder() {
         parkSellOrder();
         fixture.advanceToNextDeadline();
+        assertThat(fixture.gatewayOutput).isEmpty();
+
+        fixture.advanceToNextDeadline();
         assertThat(fixture.gatewayOutput).containsExactly("removed 2 credit_unavailable");
     }
 

@@ -2,11 +2,15 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.ReplicaIds;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link is broken for longer than a fence takes, while gateway 0 has a resting order. */
 class BrokenLinkTest extends ScriptedTest {
@@ -39,6 +43,59 @@ class BrokenLinkTest extends ScriptedTest {
         }
 
         assertTradingContinues(restingOrder);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out", "in", "both"})
+    void incomingOrderWhoseFillNeedsATopUpIsNotCancelled(String direction) {
+        assertSucceeds(createBuy(COUNTERPARTY, 6, "150"));
+        blockLink(getLeader(getEngineGroup(0)), getLeader(getMemberShardGroup()), direction);
+
+        SimulatedRequest.NewOrder order = createSell(0, 6, "100");
+        assertResponse(order, Reason.NONE);
+        runForMs(1_000);
+
+        assertThat(describeEvents(order)).containsExactly("accepted 6", "filled 6");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"out", "in", "both"})
+    void restingOrderWhoseFillNeedsATopUpIsNotCancelled(String direction) {
+        SimulatedRequest.NewOrder order = createBuy(0, 6, "100");
+        // The withdrawal recalls the engine's slice.
+        assertSucceeds(order, createCommand(new Command.SetMarginRate("P", 1_500)), createWithdrawal("1"));
+        blockLink(getLeader(getEngineGroup(0)), getLeader(getMemberShardGroup()), direction);
+
+        assertResponse(createSell(COUNTERPARTY, 6, "100"), Reason.NONE);
+        runForMs(1_000);
+
+        assertThat(describeEvents(order)).containsExactly("accepted 6", "filled 6");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B206: a close is cancelled if its reserve must grow before the channel has another route",
+            withExceptions = AssertionError.class)
+    void closeWhoseReserveGrowsIsNotCancelled() {
+        for (int round = 0; round < 2; round++) {
+            assertSucceeds(
+                    createSell(COUNTERPARTY, 5, "100"),
+                    createBuy(0, 5, "100"),
+                    createBuy(COUNTERPARTY, 5, "100"),
+                    createSell(0, 5, "100"));
+        }
+        SimulatedRequest.NewOrder close = createClosingSell(0, 7, "145");
+        // This order moves the free funds to gateway 1.
+        SimulatedRequest.NewOrder otherOrder = createBuy(1, 3, "100");
+        assertSucceeds(close, otherOrder, createCancel(otherOrder));
+
+        // 500 ms after this mark, the reserve grows from 700 to 994.
+        exchange.sendRequest(createMark("142"));
+        runForMs(490);
+        blockLink(getLeader(0), getLeader(getMemberShardGroup()), "both");
+        runForMs(2_000);
+
+        assertThat(describeEvents(close)).containsExactly("accepted 7");
     }
 
     private SimulatedRequest.NewOrder placeRestingOrder() {

@@ -76,7 +76,7 @@ class SimulatedOrderEndTest extends ScriptedTest {
         exchange.getCluster().blockGroupLink(getMemberShardGroup(), getEngineGroup(0));
         var order = createSell(0, 6, "100");
         assertResponse(order, Reason.NONE);
-        runForMs(200);
+        runForMs(800);
         healFaults();
 
         assertThat(describeEvents(order)).containsExactly("accepted 6", "cancelled 6 credit_unavailable");
