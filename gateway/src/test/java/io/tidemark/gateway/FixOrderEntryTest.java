@@ -6,6 +6,7 @@ import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RemoveOrderDecoder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,27 @@ class FixOrderEntryTest extends GatewayFixture {
                 "17=ACCOUNT:3|150=5|39=1|11=b|41=a|38=6|44=105|151=5",
                 "17=ACCOUNT:4|150=F|11=b|151=3|14=3|6=103.333333333",
                 "17=ACCOUNT:5|150=4|39=4|11=c|41=b|151=0|14=3|58=cancel_requested");
+    }
+
+    @Test
+    void cancelPassesTheLimitOfUnansweredRequests() {
+        // This test's own fixture would spend minutes on the final responses to all replaces.
+        GatewayFixture fixture = new GatewayFixture() {};
+        FixTestConnection session = new FixTestConnection(fixture, MEMBER, "TRADER").logOn("");
+        int orderCount = 1_024;
+        fixture.setMark(1);
+        session.sendMessages(orderCount, "D", index -> "11=o" + index + "|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=1|");
+        fixture.runLedger();
+        fixture.runEngine();
+        session.sendMessages(
+                131_072, "G", index -> "11=r" + index + "|41=o" + index % orderCount + "|55=MINI|54=1|40=2|38=1|44=1|");
+        session.skipMessages();
+
+        session.sendMessage("G", "11=excess|41=o0|55=MINI|54=1|40=2|38=1|44=1|");
+        session.sendMessage("F", "11=cancel|41=o0|55=MINI|54=1|");
+
+        session.expectMessages("35=9|11=excess|58=overloaded");
+        assertThat(fixture.engine.listUnreadTemplateIds()).contains(RemoveOrderDecoder.TEMPLATE_ID);
     }
 
     @Test

@@ -158,7 +158,9 @@ final class OrderRequests {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.DUPLICATE_ORDER_ID);
         } else if (isReplace && mayRepeatEvictedRequest(session, message)) {
             rejectEvictedId(session, message, FIX44Tags.ClOrdID);
-        } else if (session.orders.getUnansweredCount() >= FixLimits.MAX_UNANSWERED_REQUESTS_PER_SESSION) {
+        } else if (isReplace && session.orders.getUnansweredCount() >= FixLimits.MAX_UNANSWERED_REQUESTS_PER_SESSION) {
+            // Cancels need no limit here: the gateway keeps one for each live order, and a bounded number of
+            // repetitions.
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.OVERLOADED);
         } else if (!matchesOrder(message, order) || isUnsupported) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.INVALID_FIELD);
