@@ -63,8 +63,13 @@ final class OrderCheck {
                         order.position.account().member(),
                         order.openLots * Math.max(0, order.maxLotFreeze - order.lotFreeze),
                         Long::sum));
+        Set<Account> longHolders = findHolders(/* isLong= */ true);
+        Set<Account> shortHolders = findHolders(/* isLong= */ false);
         Set<Account> closingAccounts = streamLiveOrders()
-                .filter(order -> !order.isOpening || canUndoHedge(order.position.contract()))
+                .filter(order -> !order.isOpening
+                        || (canUndoHedge(order.position.contract())
+                                && longHolders.contains(order.position.account())
+                                && shortHolders.contains(order.position.account())))
                 .map(order -> order.position.account())
                 .filter(this::hasHeldBothSides)
                 .collect(Collectors.toSet());
@@ -81,6 +86,13 @@ final class OrderCheck {
             }
         });
         return centsByMember;
+    }
+
+    private Set<Account> findHolders(boolean isLong) {
+        return heldLots.entrySet().stream()
+                .filter(entry -> entry.getKey().isLong() == isLong && entry.getValue() > 0)
+                .map(entry -> entry.getKey().account())
+                .collect(Collectors.toSet());
     }
 
     /** Returns whether an opening lot of {@code contract} may raise a requirement by more than its margin. */

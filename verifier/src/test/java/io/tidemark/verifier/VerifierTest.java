@@ -359,6 +359,28 @@ class VerifierTest {
                 .contains(expected);
     }
 
+    @Test
+    void excessFreezeIsFoundOnceTheAccountNoLongerHoldsBothSides() throws IOException {
+        script.exchangeFiles.put(
+                "products.csv", "product,margin_rate,calendar_charge,member_limit,group_limit\nX,0.1,21,30,15\n");
+        script.exchangeFiles.put("positions.csv", "account,contract,long,short\nA1,X1,1,0\nA1,X2,0,1\n");
+        Map<String, String> sell = script.placeOrder("B1", 1, "contract=X2 side=sell");
+        script.fillOrder(script.placeOrder("A1", 1, "contract=X2 effect=close"), 1, 1);
+        script.fillOrder(sell, 1, 1);
+        script.placeOrder("A1", 2, "");
+        String members = List.of(
+                        formatFigures("A", 100, 20, 10),
+                        formatFigures("B", 1_000, 0, 10),
+                        formatFigures("C", 1_000, 0, 0),
+                        formatFigures("P", 0, 0, 0))
+                .toString();
+
+        assertThat(listViolations(verifier -> verifier.checkFigures(members))).isEmpty();
+        String wrongMembers = members.replace("\"frozen\": \"20", "\"frozen\": \"20.01");
+        assertThat(listViolations(verifier -> verifier.checkFigures(wrongMembers)))
+                .contains(Promise.DURABILITY);
+    }
+
     private static String formatFigures(String member, int cash, int frozen, int requirement) {
         return """
                 {"member": "%1$s", "cash": "%2$d", "recorded_equity": "%2$d", "marked_equity": "%2$d", "frozen": "%3$d",

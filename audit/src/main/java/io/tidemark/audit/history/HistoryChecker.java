@@ -7,11 +7,13 @@ import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.audit.promise.AuditedPromise;
+import io.tidemark.audit.promise.TrackedOrder;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
@@ -182,7 +184,8 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         if (account == null) {
             account = accounts.computeIfAbsent(row.account(), name -> new AccountHistory());
         }
-        trackFirstOrder(account, row, matchRequest(account.requests, row));
+        HistoryRow request = matchRequest(account.requests, row);
+        trackFirstOrder(account, row, request);
         // The client library refuses some requests itself, such as those of an unknown account, without a sequence
         // number.
         if (row.type().isSent() || (row.sequence() == HistoryRow.ABSENT && row.reason() != Reason.NONE)) {
@@ -191,8 +194,11 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         if (account.events == null) {
             account.events = new AccountEventChecker(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
         }
-        account.events.addEvent(AuditedEvent.fromRow(
+        TrackedOrder order = account.events.addEvent(AuditedEvent.fromRow(
                 row, ReferenceData.NOT_FOUND, AuditedEvent.getContractId(referenceData, row.contract())));
+        if (order != null && request != null && request.type() == HistoryType.NEW && request.effect() == Effect.CLOSE) {
+            order.forbidConversion();
+        }
         eventCount.increment();
     }
 

@@ -14,6 +14,8 @@ public final class TrackedOrder {
     /** Whether the latest event turned a close into an opening order. */
     boolean isConverted;
 
+    private boolean canConvert = true;
+
     TrackedOrder(AuditedEvent acceptance) {
         this.acceptance = acceptance;
         quantity = acceptance.quantity();
@@ -28,10 +30,15 @@ public final class TrackedOrder {
         return isConverted;
     }
 
+    /** Records that the order was not sent as {@code auto}, which its events do not show. */
+    public void forbidConversion() {
+        canConvert = false;
+    }
+
     boolean hasTermsOf(AuditedEvent event) {
         return acceptance.contract() == event.contract()
                 && acceptance.side() == event.side()
                 && (effect == event.effect()
-                        || (event.type() == HistoryType.REPLACED && event.effect() == Effect.OPEN));
+                        || (canConvert && event.type() == HistoryType.REPLACED && event.effect() == Effect.OPEN));
     }
 }

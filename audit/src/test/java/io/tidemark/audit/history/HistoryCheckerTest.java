@@ -2,6 +2,7 @@ package io.tidemark.audit.history;
 
 import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.protocol.wire.Effect;
@@ -55,6 +56,20 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsAReplaceThatTurnsAnAutomaticCloseIntoAnOpeningOrder() {
+        convertClose(Effect.AUTO);
+
+        assertThatCode(this::checkRows).doesNotThrowAnyException();
+    }
+
+    @Test
+    void detectsAReplaceThatTurnsAnExplicitCloseIntoAnOpeningOrder() {
+        convertClose(Effect.CLOSE);
+
+        assertViolation(AuditedPromise.EVENT_ORDER, "matches no live order", this::checkRows);
+    }
+
+    @Test
     void detectsARequestThatIsAcceptedTwice() {
         script.acceptOrder("A", 1, 5).add(HistoryType.ACCEPTED, "A", 1, 5);
 
@@ -96,6 +111,15 @@ class HistoryCheckerTest {
         script.add(HistoryType.ACCEPTED, "A", 1, 5);
 
         assertViolation(AuditedPromise.EXACTLY_ONCE, "answers no unanswered request", this::checkRows);
+    }
+
+    private void convertClose(Effect sentEffect) {
+        script.effect = sentEffect;
+        script.add(HistoryType.NEW, "A", 1, 1);
+        script.effect = Effect.CLOSE;
+        script.add(HistoryType.ACCEPTED, "A", 1, 1);
+        script.effect = Effect.OPEN;
+        script.add(HistoryType.REPLACE, "A", 1, 2).add(HistoryType.REPLACED, "A", 1, 2);
     }
 
     private void checkRows() {

@@ -157,7 +157,10 @@ final class ProgressCheck {
     /** Returns whether one cent depends on the deficits of a shard that may be unable to settle or to report them. */
     private boolean needsHeldGains(int member) {
         LedgerFunds funds = exchange.getLedgerFunds(member);
-        return funds.withdrawableEquity() <= funds.requirement()
+        boolean hasSettled = IntStream.range(0, layout.shardCount())
+                .anyMatch(shard -> exchange.getLedger(shard).getTradingDay() > 1);
+        return hasSettled
+                && funds.withdrawableEquity() <= funds.requirement()
                 && funds.markedEquity() > funds.requirement()
                 && layout.listGroups(Role.LEDGER)
                         .anyMatch(shard -> !isConverged(shard) || !topology.isConnected(shard, getOwnerGroup(member)));
