@@ -13,11 +13,18 @@
 
 ## Java clients of 0.1.0 and 0.2.0: open
 
-Their `DirectoryCache.getContractName` indexes the list of the logon and never reloads it, so an event in a later contract ends the client. Only an unknown account
-makes them reload, and an event with a made-up account ends them too. So no node can give them the name.
+Their `DirectoryCache.getContractName` indexes the list of the logon and never reloads it, so an event in a later contract ends a `MemberClient`. **No change of the nodes is safe.**
 
-A node could send -1 for the contract, which they accept. But it does not know which contracts a client has loaded, because that happens on another connection, possibly
-to another node. Hiding every contract listed after the cluster's creation would take the names from clients that were restarted as the manual says, and their positions
-would be wrong without any sign. Closing is the safer result. What is left to try: log each such session's contract count at its first `OpenSession`.
+A node can only change the events or the directory that it sends. The same releases' public `ClientCore`, on which `MemberClient` is built, sends the same frames, so a node cannot tell the two apart. A `ClientCore`
+passes indexes on, and works with a new contract today: `PreviousClientTest.coreOfRelease020GetsTheIndexOfANewContract`. These options were checked against the source of 0.2.0, and none was built:
+
+| Option | Result |
+|---|---|
+| Send -1 for the contracts beyond the count at the session's first `OpenSession` | A fill arrives without its contract, so positions are wrong without any sign, also for a `ClientCore`. A snapshot behind a gap still throws on -1. A listing between the directory and `OpenSession` still ends the client |
+| Send an alias of the account's index, since an unknown account makes the client reload its directory | A `MemberClient` would get the right names. A `ClientCore` would get events of an account that does not exist |
+| Pad the directory with placeholder contracts | The events have a wrong name, which changes at the next reload |
+| Withhold the event | The client misses a fill |
+
+Each replaces a visible failure with a wrong answer. No event is lost by the close: a new client continues from its resume point.
 
 `PreviousClientTest.clientOfRelease020OutlivesAnEventInANewContract` is expected to fail.

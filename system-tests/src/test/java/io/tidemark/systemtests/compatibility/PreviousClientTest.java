@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.Order;
 import io.tidemark.client.core.ClientConfig;
+import io.tidemark.frozen.v020.client.core.ClientCore;
+import io.tidemark.frozen.v020.client.core.CoreListener;
+import io.tidemark.frozen.v020.client.core.NodeProbe;
+import io.tidemark.frozen.v020.client.core.SessionOptions;
+import io.tidemark.frozen.v020.protocol.wire.AccountEventDecoder;
+import io.tidemark.frozen.v020.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.systemtests.TestCluster;
 import io.tidemark.upgrade.FrozenRelease;
@@ -13,6 +19,7 @@ import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -72,6 +79,58 @@ class PreviousClientTest {
                 assertThat(delivery).isCompleted();
             }
         }
+    }
+
+    /** A node cannot tell this client from a {@code MemberClient}, so it may not rewrite such an event for either. */
+    @Test
+    void coreOfRelease020GetsTheIndexOfANewContract(@TempDir Path workDirectory) throws Exception {
+        try (var cluster = TestCluster.start(workDirectory, FixtureRecorder.EXCHANGE, "--nodes=3")) {
+            ClientConfig config = cluster.createMemberConfig("BUYER");
+            var oldConfig = io.tidemark.frozen.v020.client.core.ClientConfig.create(
+                    config.seeds().get(0).toString(), config.tokens().get(0));
+            var directory = NodeProbe.fetchDirectory(oldConfig);
+            var account = directory.findAccount("B");
+            var recorder = new IndexRecorder();
+            try (var core = new ClientCore(group -> oldConfig, SessionOptions.TRADING, directory, recorder);
+                    var trader = MemberClient.connect(config, event -> {})) {
+                core.openSession(account.gateway());
+                TestCluster.waitUntil("the session is open", () -> {
+                    core.flush();
+                    core.poll(10);
+                    return core.isSessionOpen(account.gateway());
+                });
+                cluster.runCommand("desk", "add-contract", "X2", 100, 50, 150, "--like", "X1")
+                        .assertSuccess();
+                trader.placeOrder(Order.createLimit("B", 1, "X2", Side.BUY, 1, BigDecimal.valueOf(90)))
+                        .get();
+                TestCluster.waitUntil("the event arrives", () -> {
+                    core.poll(10);
+                    return !recorder.indexes.isEmpty();
+                });
+            }
+
+            assertThat(recorder.indexes)
+                    .containsExactly(account.index(), directory.getContracts().size());
+        }
+    }
+
+    /** Records the account and the contract of each event. */
+    private static final class IndexRecorder implements CoreListener {
+        final List<Integer> indexes = new ArrayList<>();
+
+        @Override
+        public void onEvent(int gateway, long requestId, AccountEventDecoder event) {
+            indexes.addAll(List.of(event.account(), event.contract()));
+        }
+
+        @Override
+        public void onRequestResult(int group, long requestId, Reason reason) {}
+
+        @Override
+        public void onTransferResult(long requestId, Reason reason) {}
+
+        @Override
+        public void onResumeGap(int gateway, int accountCount) {}
     }
 
     private static List<String> listConstants(String enumName) throws ClassNotFoundException {
