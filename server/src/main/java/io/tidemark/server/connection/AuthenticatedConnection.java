@@ -33,6 +33,11 @@ import org.jspecify.annotations.Nullable;
 final class AuthenticatedConnection implements Poller {
     private static final long HEARTBEAT_INTERVAL_NS =
             TimeUnit.MILLISECONDS.toNanos(SessionProtocol.LEADER_HEARTBEAT_INTERVAL_MS);
+
+    /** A client that has not abandoned its connection is never silent for this long. */
+    private static final long MAX_SILENCE_NS =
+            2 * TimeUnit.MILLISECONDS.toNanos(SessionProtocol.CLIENT_HEARTBEAT_INTERVAL_MS);
+
     private static final int MAX_PENDING_CALLS = 16;
 
     // Every frame other than a request is charged to one budget, by the work that it causes.
@@ -49,6 +54,9 @@ final class AuthenticatedConnection implements Poller {
     private final Identity identity;
     private final QueryBudget queryBudget;
     private final RateLimiter controlLimiter = new RateLimiter(CONTROL_UNITS_PER_SECOND);
+    private final long logonTimeNs;
+    private long lastFrameNs;
+    private long silenceEndNs;
     private @Nullable Session session;
     private long sessionClientId;
     private long sessionTerm;
@@ -65,7 +73,11 @@ final class AuthenticatedConnection implements Poller {
             StatusReporter statusReporter,
             ClientConnection parent,
             ClientOutput output,
-            Identity identity) {
+            Identity identity,
+            long logonTimeNs) {
+        this.logonTimeNs = logonTimeNs;
+        lastFrameNs = logonTimeNs;
+        silenceEndNs = logonTimeNs;
         this.registry = registry;
         this.service = service;
         this.statusReporter = statusReporter;
@@ -78,6 +90,8 @@ final class AuthenticatedConnection implements Poller {
     /** Returns false if the frame must be offered again later. */
     boolean onFrame(int templateId, UnsafeBuffer buffer, int offset, int length, long nowNs)
             throws ProtocolViolationException {
+        silenceEndNs = nowNs - lastFrameNs > MAX_SILENCE_NS ? nowNs : silenceEndNs;
+        lastFrameNs = nowNs;
         if (isConfirmingLeadership || (!output.canSend() && templateId != HeartbeatDecoder.TEMPLATE_ID)) {
             return false;
         }
@@ -124,6 +138,11 @@ final class AuthenticatedConnection implements Poller {
 
     boolean hasSession(long clientId) {
         return session != null && sessionClientId == clientId;
+    }
+
+    /** Returns whether this connection's frames may have been sent before its client opened {@code other} in its place. */
+    boolean mayBeAbandonedFor(AuthenticatedConnection other) {
+        return logonTimeNs < other.logonTimeNs && other.logonTimeNs < silenceEndNs;
     }
 
     /** A session ends with its term, because any suffix of its requests may have been lost. */
@@ -234,7 +253,7 @@ final class AuthenticatedConnection implements Poller {
                         + " is beyond the gateway's event position " + service.getEventPosition());
             }
             closeSession(options.clientId() != sessionClientId);
-            registry.replaceSession(options.clientId(), identity);
+            registry.replaceSession(options.clientId(), this);
             session = service.openSession(new Client(identity, options, output));
             sessionClientId = options.clientId();
             sessionTerm = service.getReplica().getTerm();

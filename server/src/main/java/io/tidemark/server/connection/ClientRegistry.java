@@ -140,7 +140,8 @@ public final class ClientRegistry implements Poller {
                 .idleTimeoutMs(getIdleTimeoutMs())
                 .userRole(identity.getRole()));
         statusReporter.sendStatus(output, identity);
-        var connection = new AuthenticatedConnection(this, service, statusReporter, parent, output, identity);
+        var connection =
+                new AuthenticatedConnection(this, service, statusReporter, parent, output, identity, clock.nanoTime());
         connections.add(connection);
         return connection;
     }
@@ -150,12 +151,18 @@ public final class ClientRegistry implements Poller {
     }
 
     /** Ends any other session of {@code clientId}: usually that of a connection whose loss is not detected yet. */
-    void replaceSession(long clientId, Identity identity) throws ProtocolViolationException {
+    void replaceSession(long clientId, AuthenticatedConnection successor) throws ProtocolViolationException {
+        Identity identity = successor.getIdentity();
         service.checkClientId(clientId, identity.primaryMember());
         for (AuthenticatedConnection other : connections) {
             if (other.hasSession(clientId)) {
                 if (!other.getIdentity().getPrimaryPrincipal().equals(identity.getPrimaryPrincipal())) {
                     throw ProtocolViolationException.createForeignClientId();
+                }
+                if (successor.mayBeAbandonedFor(other)) {
+                    throw new ProtocolViolationException(
+                            ErrorCode.IDLE_TIMEOUT,
+                            "this connection has been silent, and a newer connection has the session of this clientId");
                 }
                 other.onSessionReplaced();
                 return;

@@ -6,6 +6,7 @@ import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.Worker;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +20,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delivers a gateway's events to its clients. A client is only a position in the stream, so a slow one holds no memory
+ * Delivers a gateway's events to its clients. A client is only a position in the stream, so a slow one holds little memory
  * and delays nobody. One that has fallen behind the ring is served from the archive, in chunks, until it is back.
  */
 public final class EventStream {
     private static final int MAX_EVENTS_PER_POLL = 8_192;
     private static final int CHUNK_BUDGET_BYTES = 32 << 20;
     private static final int MIN_CHUNK_BYTES = 64 << 10;
+    private static final int MAX_SAVED_BYTES = 1 << 20;
     private static final long ARCHIVE_RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** The archive reads segments, which are at most 2 s behind the log. A longer stall indicates damage. */
@@ -50,6 +52,7 @@ public final class EventStream {
      */
     private final Map<Principal, Subscription> oversizeHolders = new HashMap<>();
 
+    private final List<Subscription> subscriptions = new ArrayList<>();
     private int reservedChunkBytes;
     private int archiveReaderCount;
 
@@ -64,7 +67,19 @@ public final class EventStream {
 
     public Subscription subscribe(
             long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
-        return new Subscription(position, user, memberFilter, sink, observer);
+        var subscription = new Subscription(position, user, memberFilter, sink, observer);
+        subscriptions.add(subscription);
+        return subscription;
+    }
+
+    /**
+     * Call this each time the ring has taken half of its capacity. The events between two polls could otherwise push a client off
+     * the ring that reads as fast as it can. Nothing is sent, since the poll may find that the client's token is revoked.
+     */
+    public void saveUnsentEvents() {
+        for (int i = 0; i < subscriptions.size(); i++) {
+            subscriptions.get(i).saveEventsBefore(ring.getEndPosition() - ring.getCapacity() / 2);
+        }
     }
 
     /** One client's position. {@link #poll} sends as many of its events as the sink takes. */
@@ -117,7 +132,12 @@ public final class EventStream {
             return position < ring.getEndPosition() && sink.canSend() ? nowNs : NO_DEADLINE;
         }
 
-        /** Returns the length of the regenerated frames that wait for the client. */
+        /** Returns whether the sink has taken all of the client's events before {@code endPosition}. */
+        public boolean hasSentEvents(long endPosition) {
+            return position >= endPosition && chunkFrames.isEmpty();
+        }
+
+        /** Returns the length of the saved or regenerated frames that wait for the client. */
         public long getQueuedByteCount() {
             return queuedByteCount;
         }
@@ -141,6 +161,7 @@ public final class EventStream {
 
         public void close() {
             isClosed = true;
+            subscriptions.remove(this);
             if (!isAwaitingChunk) {
                 leaveArchive();
             }
@@ -149,14 +170,33 @@ public final class EventStream {
         private void sendFromRing(long nowNs) {
             long endPosition = Math.min(ring.getEndPosition(), position + MAX_EVENTS_PER_POLL);
             while (position < endPosition && sink.canSend()) {
-                for (; position < endPosition && !batch.isFull(); position++) {
-                    if (memberFilter.test(ring.getMember(position))) {
-                        batch.addEvent(ring.getBuffer(), ring.getOffset(position));
-                        observer.onEventSent(ring.getBuffer(), ring.getOffset(position), nowNs);
-                    }
-                }
+                fillBatch(endPosition, observer, nowNs);
                 if (!batch.isEmpty()) {
                     sendBatch();
+                }
+            }
+        }
+
+        private void saveEventsBefore(long endPosition) {
+            if (isAwaitingChunk || isBehindRing() || !sink.canSend()) {
+                return;
+            }
+            while (position < endPosition && queuedByteCount < MAX_SAVED_BYTES) {
+                fillBatch(endPosition, (buffer, offset, nowNs) -> {}, /* nowNs= */ 0);
+                if (!batch.isEmpty()) {
+                    byte[] frame = batch.finishAndCopyFrame(position);
+                    chunkFrames.add(frame);
+                    queuedByteCount += frame.length;
+                    sentPosition = position;
+                }
+            }
+        }
+
+        private void fillBatch(long endPosition, EventObserver batchObserver, long nowNs) {
+            for (; position < endPosition && !batch.isFull(); position++) {
+                if (memberFilter.test(ring.getMember(position))) {
+                    batch.addEvent(ring.getBuffer(), ring.getOffset(position));
+                    batchObserver.onEventSent(ring.getBuffer(), ring.getOffset(position), nowNs);
                 }
             }
         }

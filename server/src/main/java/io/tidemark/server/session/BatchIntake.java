@@ -3,12 +3,14 @@ package io.tidemark.server.session;
 import static io.tidemark.server.session.ProtocolViolationException.createUnexpected;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.RequestResultEncoder;
 import io.tidemark.server.config.Setting;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
@@ -52,6 +54,9 @@ final class BatchIntake {
     // Both hold pairs of a request id and a reason.
     private final LongArrayList batchResults = new LongArrayList();
     private final LongArrayQueue unsentResults = new LongArrayQueue();
+
+    /** Triples of an event position, a request id and a reason. */
+    private final LongArrayQueue heldResults = new LongArrayQueue();
 
     private long firstUnappliedId;
     private long firstUnsubmittedId;
@@ -160,7 +165,26 @@ final class BatchIntake {
         return result == null && refusal != Reason.NONE ? refusal : result;
     }
 
+    /** Sends the results whose preceding events have been sent. */
+    void sendHeldResults(LongPredicate hasSentEvents) {
+        while (!heldResults.isEmpty() && hasSentEvents.test(heldResults.peekLong())) {
+            heldResults.removeLong();
+            writeResult(heldResults.removeLong(), Reason.get((short) heldResults.removeLong()));
+        }
+    }
+
+    /** A client that has the result of its mass cancel takes its list of orders to be complete. Results stay in order. */
     private void sendResult(long requestId, Reason reason) {
+        if (!heldResults.isEmpty() || (reason == Reason.NONE && service.getRole() == Role.GATEWAY)) {
+            heldResults.addLong(service.getEventPosition());
+            heldResults.addLong(requestId);
+            heldResults.addLong(reason.value());
+        } else {
+            writeResult(requestId, reason);
+        }
+    }
+
+    private void writeResult(long requestId, Reason reason) {
         output.sendReply(output.beginReply(result).requestId(requestId).reason(reason));
     }
 

@@ -20,6 +20,9 @@ final class GatewayOutput implements GatewayListener {
     @Override
     public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
         ring.appendEvent(position, member, buffer, offset, length);
+        if ((ring.getEndPosition() & (ring.getCapacity() / 2 - 1)) == 0) {
+            service.getEventStream().saveUnsentEvents();
+        }
     }
 
     @Override

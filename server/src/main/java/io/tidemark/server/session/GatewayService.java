@@ -67,9 +67,10 @@ public final class GatewayService extends RoleService {
                 listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
         var archive = new LogEventArchive(
                 context.environment().disk(), context.layout().getGroupCount(), factory, predecessors, replayers);
+        eventStream =
+                new EventStream(ring, archive, archiveWorker, () -> getReplica().requestHistoryRepair());
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
-        eventStream = new EventStream(ring, archive, archiveWorker, replica::requestHistoryRepair);
         admissionControl = new AdmissionControl(
                 replica,
                 user -> getGateway().hasShedRecently(getReferenceData().findMember(user.name())),

@@ -5,6 +5,7 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.events.EventStream;
 import io.tidemark.server.events.PreviousEventSink;
+import java.util.function.LongPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A client's order requests to a gateway, and the events of its members. */
@@ -14,6 +15,7 @@ final class GatewaySession implements Session {
     private final BatchIntake intake;
     private final AcceptLatencyRecorder latencyRecorder;
     private final EventStream.Subscription events;
+    private final LongPredicate hasSentEvents;
 
     GatewaySession(GatewayService service, Client client) {
         this.service = service;
@@ -35,6 +37,7 @@ final class GatewaySession implements Session {
                         PreviousEventSink.adaptSink(
                                 client.output(), client.options().schemaVersion()),
                         latencyRecorder);
+        hasSentEvents = events::hasSentEvents;
         client.output()
                 .sendSessionOpened(
                         intake.getFirstUnsubmittedId(),
@@ -66,7 +69,9 @@ final class GatewaySession implements Session {
 
     @Override
     public long poll(long nowNs) {
-        return Math.min(intake.poll(nowNs), events.poll(nowNs));
+        long deadlineNs = Math.min(intake.poll(nowNs), events.poll(nowNs));
+        intake.sendHeldResults(hasSentEvents);
+        return deadlineNs;
     }
 
     @Override

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +44,26 @@ class EventDeliveryTest {
                 .isEqualTo(trader.awaitEvents(3_008).stream()
                         .filter(event -> event.account() == ALPHA_ACCOUNT)
                         .toList());
+    }
+
+    /** A replay of the log would take a minute. */
+    @Test
+    void burstBeyondTheRingDelaysNoClientThatReads() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "16"));
+        TestClient busy = servers.openSession(GATEWAY, "ALPHA");
+        TestClient quiet = servers.openSession(GATEWAY, "BETA");
+        servers.setBackgroundTaskDuration(Duration.ofMinutes(1));
+
+        quiet.sendOrders(BETA_ACCOUNT, 1);
+        busy.sendOrders(ALPHA_ACCOUNT, 600);
+        servers.runFor(Duration.ofMillis(300));
+        quiet.sendOrders(BETA_ACCOUNT, 1);
+        servers.runFor(Duration.ofMillis(300));
+
+        assertThat(quiet.events).extracting(TestClient.Event::orderId).containsExactly(1L, 2L);
+        assertThat(busy.events)
+                .extracting(TestClient.Event::sequence)
+                .isEqualTo(LongStream.rangeClosed(1, 600).boxed().toList());
     }
 
     @Test

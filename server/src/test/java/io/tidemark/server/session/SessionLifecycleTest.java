@@ -187,6 +187,51 @@ class SessionLifecycleTest {
     }
 
     @Test
+    void delayedOpenSessionOfAnAbandonedConnectionReplacesNoSession(@TempDir Path otherDirectory) throws IOException {
+        servers = new SimulatedServers(otherDirectory, Map.of("client_idle_timeout_ms", "30000"));
+        leader = servers.awaitLeader(GATEWAY);
+        TestClient abandoned = servers.logOn(leader, "ALPHA");
+        servers.runFor(Duration.ofSeconds(3));
+        TestClient live = servers.logOn(leader, "ALPHA")
+                .openSession(session -> session.clientId(abandoned.clientId).cancelOnDisconnect(Flag.TRUE));
+
+        abandoned.send(TestFrames.HEARTBEAT);
+        abandoned.send(encodeOpenSession(abandoned.clientId, session -> session.cancelOnDisconnect(Flag.TRUE)));
+        servers.runFor(Duration.ofMillis(100));
+
+        assertThat(live.connection.isClosing()).isFalse();
+        abandoned.assertClosedWith(ErrorCode.IDLE_TIMEOUT, "newer connection");
+    }
+
+    @Test
+    void olderConnectionThatSendsHeartbeatsReplacesASession() {
+        TestClient standby = servers.logOn(leader, "ALPHA");
+        servers.runFor(Duration.ofMillis(100));
+        TestClient primary = servers.logOn(leader, "ALPHA").openSession(session -> session.clientId(standby.clientId));
+        for (int second = 0; second < 3; second++) {
+            standby.send(TestFrames.HEARTBEAT);
+            primary.send(TestFrames.HEARTBEAT);
+            servers.runFor(Duration.ofSeconds(1));
+        }
+
+        standby.openSession(session -> {});
+
+        primary.assertClosedWith(ErrorCode.SESSION_REPLACED, "another connection");
+    }
+
+    @Test
+    void resultOfAMassCancelFollowsItsEvents() {
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        trader.sendOrders(ALPHA_ACCOUNT, 10);
+        trader.awaitEvents(10);
+
+        trader.sendRequests(encodeMassCancel(0, -1));
+
+        assertThat(trader.awaitFrame(new RequestResultDecoder()).reason()).isEqualTo(Reason.NONE);
+        assertThat(trader.eventCountAtResult).isEqualTo(20);
+    }
+
+    @Test
     void sessionWithoutCancelOnDisconnectEndsTheOptionOfItsClientId() {
         TestClient dropCopy = servers.logOn(leader, "ALPHA").openSession(session -> session.dropCopy(Flag.TRUE));
         TestClient first = servers.logOn(leader, "ALPHA").openSession(session -> session.cancelOnDisconnect(Flag.TRUE));

@@ -11,6 +11,7 @@ import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.OpenSessionEncoder;
 import io.tidemark.protocol.wire.ProtocolErrorDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.server.connection.ClientConnection;
 import io.tidemark.server.connection.ClientRegistry;
@@ -33,6 +34,7 @@ final class TestClient implements FrameSink {
     final List<Event> events = new ArrayList<>();
     final Queue<UnsafeBuffer> receivedFrames = new ArrayDeque<>();
     long nextPosition;
+    int eventCountAtResult;
     boolean isReading = true;
 
     private final SimulatedServers servers;
@@ -124,6 +126,9 @@ final class TestClient implements FrameSink {
                 .isTrue();
         UnsafeBuffer frame = new UnsafeBuffer(new byte[length]);
         frame.putBytes(0, buffer, offset, length);
+        if (Messages.getTemplateId(frame, 0) == RequestResultDecoder.TEMPLATE_ID) {
+            eventCountAtResult = events.size();
+        }
         if (Messages.getTemplateId(frame, 0) != EventBatchDecoder.TEMPLATE_ID) {
             return receivedFrames.add(frame);
         }
