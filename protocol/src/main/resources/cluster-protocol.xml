@@ -119,7 +119,7 @@
        and wait, unless one has a securedLoss or a requestedReserve is outstanding. -->
   <sbe:message name="FillAck" id="260" sinceVersion="4">
     <field name="lots" id="1" type="int64" description="Negative for closed lots"/>
-    <field name="frozenAmount" id="2" type="int64" description="The sum over the fills"/>
+    <field name="frozenAmount" id="2" type="int64" description="The sum over the fills, with their topUpAmount"/>
     <field name="requestedReserve" id="3" type="int64" description="What the last fill adds to the close reserve, if the slice lacks it"/>
     <field name="account" id="4" type="int32"/>
     <field name="contract" id="5" type="int32"/>

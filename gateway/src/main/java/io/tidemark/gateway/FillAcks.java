@@ -46,7 +46,7 @@ final class FillAcks {
             AccountState account, Order order, OrderFilledDecoder fill, boolean heldBothSides, long requestedCents) {
         // A fill that is not awaited can still make the unsent ones matter.
         long lots = !isAwaited(fill) ? 0 : order.isOpening ? fill.quantity() : -fill.quantity();
-        account.unsentFrozen += isAwaited(fill) ? fill.frozenAmount() : 0;
+        account.unsentFrozen += isAwaited(fill) ? fill.frozenAmount() + fill.topUpAmount() : 0;
         long securedLoss = isAwaited(fill) ? fill.securedLoss() : 0;
         // The shard may grant a requested reserve only once it has the same fills.
         if (!heldBothSides && !account.holdsBothSides() && securedLoss == 0 && account.requestedReserve == 0) {

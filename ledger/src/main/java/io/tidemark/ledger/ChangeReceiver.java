@@ -38,6 +38,7 @@ final class ChangeReceiver {
     private final Corrector corrector;
     private final PositionLimits limits;
     private final Settlement settlement;
+    private final GatewayPositions gatewayPositions;
     private final List<PendingChange> pendingChanges = new ArrayList<>();
 
     /** The limits that the messages since the last {@code ChangeEnd} have changed. */
@@ -50,7 +51,9 @@ final class ChangeReceiver {
             Members members,
             Corrector corrector,
             PositionLimits limits,
-            Settlement settlement) {
+            Settlement settlement,
+            GatewayPositions gatewayPositions) {
+        this.gatewayPositions = gatewayPositions;
         this.shard = shard;
         this.marks = marks;
         this.commandedMarks = commandedMarks;
@@ -136,6 +139,7 @@ final class ChangeReceiver {
     private void onReferenceUpdate(ReferenceUpdate update, int limitVersion) {
         if (update instanceof ReferenceUpdate.SetMarginRate || update instanceof ReferenceUpdate.SetMinMargin) {
             corrector.onMarginRateChange();
+            gatewayPositions.onMarginRateChange();
         } else if (update instanceof ReferenceUpdate.SetPriceLimits priceLimits) {
             int contract = shard.getReferenceData().requireContract(priceLimits.contract());
             marks.onPriceLimits(contract, priceLimits.lowerLimit(), priceLimits.upperLimit(), limitVersion);

@@ -10,7 +10,7 @@ import java.util.BitSet;
 final class FillDifference {
     final int account;
 
-    // What the reported fills have collected from their freezes and secured as a loss, less what the acknowledged ones
+    // What the reported fills have collected as margin and secured as a loss, less what the acknowledged ones
     // have.
     long frozenCents;
     long securedLossCents;
@@ -24,6 +24,9 @@ final class FillDifference {
 
     /** Whether the difference includes fills of an earlier epoch than the latest. */
     boolean spansEpochs;
+
+    /** Whether a margin rate or a minimum margin has changed since the two sets of fills were last equal. */
+    boolean spansRates;
 
     /** The engines that have reported a fill since the two sets of fills were last equal. */
     final BitSet reportingEngines = new BitSet();
@@ -52,6 +55,7 @@ final class FillDifference {
         output.writeInt(ackEpoch);
         output.writeBoolean(isIncomplete);
         output.writeBoolean(spansEpochs);
+        output.writeBoolean(spansRates);
         Snapshots.writeBits(output, reportingEngines);
         Snapshots.writeLongs(output, frozenCents, securedLossCents, requestedCents, withheldCents, blockedCents);
     }
@@ -62,6 +66,7 @@ final class FillDifference {
         difference.ackEpoch = input.readInt();
         difference.isIncomplete = input.readBoolean();
         difference.spansEpochs = input.readBoolean();
+        difference.spansRates = input.readBoolean();
         Snapshots.readBits(input, difference.reportingEngines);
         difference.frozenCents = input.readLong();
         difference.securedLossCents = input.readLong();

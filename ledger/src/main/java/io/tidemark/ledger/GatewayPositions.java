@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -88,7 +89,7 @@ final class GatewayPositions {
             difference.reportingEngines.set(
                     shard.getReferenceData().getContract(report.contract()).engine());
             difference.securedLossCents += report.securedLoss();
-            difference.frozenCents += report.frozenAmount();
+            difference.frozenCents += report.frozenAmount() + report.topUpAmount();
             difference.reportEpoch = Math.max(difference.reportEpoch, report.epoch());
             lotDifferences.addChange(
                     report.account(),
@@ -126,6 +127,12 @@ final class GatewayPositions {
                 markHedgedAccounts(gateway);
             }
         }
+    }
+
+    /** Takes effect with each member's next revaluation. */
+    void onMarginRateChange() {
+        hedgedAccounts.stream()
+                .forEach(account -> Objects.requireNonNull(differencesByAccount.get(account)).spansRates = true);
     }
 
     /** Follows new marks or margin rates in the figures of {@code member}. */
@@ -178,6 +185,7 @@ final class GatewayPositions {
             difference.requestedCents = difference.ackEpoch < firstEpoch ? 0 : difference.requestedCents;
             if (areFillsEqual(difference)) {
                 difference.spansEpochs = false;
+                difference.spansRates = false;
                 difference.reportingEngines.clear();
             }
             boolean isSettled = isSettled(difference);
@@ -260,13 +268,18 @@ final class GatewayPositions {
 
     /** @param spreadCents the part of {@code cents} that counts as frozen even if the gateway reaches all engines */
     private void setWithheld(Pool pool, FillDifference difference, long cents, long spreadCents) {
-        boolean lacksEngine = difference.reportingEngines.intersects(unreachableEngines[getGateway(difference)]);
+        boolean lacksEngine = difference.reportingEngines.intersects(getSuspectEngines(difference));
         long blockedCents = lacksEngine ? cents : spreadCents;
         shard.lender.addWithheld(pool, cents - difference.withheldCents);
         shard.lender.addBlocked(pool, blockedCents - difference.blockedCents);
         difference.withheldCents = cents;
         difference.blockedCents = blockedCents;
         suspensions.setBlocked(difference.account, lacksEngine && cents > spreadCents);
+    }
+
+    /** Returns the engines whose fills the gateway may not get soon. A new margin rate binds before it notices a partition. */
+    private BitSet getSuspectEngines(FillDifference difference) {
+        return difference.spansRates ? allEngines : unreachableEngines[getGateway(difference)];
     }
 
     /** Returns the member's valuation without the spreads that the gateway of {@code account} lacks. */
@@ -295,8 +308,7 @@ final class GatewayPositions {
         long shardCents = members.getAccountRequirement(member, account);
         long cents = member.valuation.computeGrossMargin(members.getAccountPositions(), account) - shardCents;
         if (!difference.isIncomplete) {
-            cents = Math.min(
-                    cents, computeGatewayExcess(member, difference, unreachableEngines[getGateway(difference)]));
+            cents = Math.min(cents, computeGatewayExcess(member, difference, getSuspectEngines(difference)));
         }
         return limitCents(cents);
     }

@@ -141,7 +141,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement.expiredPositions.setFillListener(recorder::addFill);
         commandedMarks = new CommandedMarks(shard, marks, settlement::getTradingDay);
         review = new SettlementReview(shard, commandedMarks, members, settlement);
-        receiver = new ChangeReceiver(shard, marks, commandedMarks, members, corrector, limits, settlement);
+        receiver = new ChangeReceiver(
+                shard, marks, commandedMarks, members, corrector, limits, settlement, feeds.getGatewayPositions());
         authority = new ChangeAuthority(
                 shard,
                 new CommandPlanner(shard.layout, shard.settings, commandedMarks, settlement::getTradingDay),

@@ -309,6 +309,29 @@ class CloseFundingTest {
         }
 
         @Test
+        void higherMarginRateStopsClosesBeforeTheGatewayNoticesThePartition() {
+            exchange.enableSnapshotChecks();
+            completeHedgeUnseenByGateway();
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
+            runForMs(20);
+
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.CREDIT_UNAVAILABLE);
+        }
+
+        @Test
+        void topUpOfAFillThatTheGatewayLacksIsWithheld() {
+            assertSucceeds(createDeposit("50000"), createOrder(0, X2, Side.SELL, Effect.OPEN, 150, "100"));
+            assertSucceeds(createCommand(new Command.SetMarginRate("P", 3_000)));
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            assertResponse(createCounterOrder(X2, Side.BUY, 150, "100"), Reason.NONE);
+            runForMs(100);
+
+            // A close of the 50 long lots would leave 150 short ones, at 300 each.
+            assertResponse(createWithdrawal("15000.01"), Reason.INSUFFICIENT_FUNDS);
+        }
+
+        @Test
         void lotsThatTheGatewayLacksCountAtTheCurrentMarginRate() {
             assertSucceeds(createDeposit("50000"));
             completeHedgeUnseenByGateway(/* lots= */ 150);
