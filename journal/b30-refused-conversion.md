@@ -13,6 +13,10 @@ A version that leaves its effect to the engine was rejected on paper: it would h
 
 **Failed fix.** Parking behind every conversion held up the queues of market makers, and gave 12 to 18 false rejects in `AllocationPolicyTest`.
 
+**Second fix.** The wait still held up the whole queue of a market maker's account, which caused most of [B102](b102-more-false-rejects.md). So the rejected design was built after all, for the
+common case: a replace without a loss to freeze holds the position like a close, and the margin and limits that the conversion already holds. The engine gives it the effect that the order has by then.
+`ConversionTest.laterOrdersOfTheAccountDoNotWaitForTheEngine` failed before.
+
 **Script.** The tester's `orders/refused_replace_turns_close_into_open` passes.
 
-**Cost.** Such a replace, and the account's new orders behind it, wait one round trip to the engine.
+**Cost.** A replace with a loss to freeze or without funds, and the account's new orders behind it, wait one round trip to the engine.

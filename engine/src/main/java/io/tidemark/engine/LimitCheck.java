@@ -56,7 +56,7 @@ final class LimitCheck {
             boolean isOpening,
             Reason refusal) {
         LotWait wait = lots.findWait(order);
-        int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
+        int extraLots = computeExtraLots(order, quantity, gatewayQuantity, isOpening, refusal);
         if (wait == null && (extraLots <= 0 || lots.tryTakeLots(order, extraLots))) {
             decideVersion(order, sequence, quantity, gatewayQuantity, price, lotMargin, isOpening, refusal);
             return;
@@ -102,8 +102,9 @@ final class LimitCheck {
     private void resumeWait(LotWait wait) {
         while (!wait.versions.isEmpty()) {
             LotWait.Version version = wait.versions.element();
-            if (!lots.takeOrClaimLots(
-                    wait, Math.max(0, computeExtraLots(wait.order, version.quantity(), version.gatewayQuantity())))) {
+            int extraLots = computeExtraLots(
+                    wait.order, version.quantity(), version.gatewayQuantity(), version.isOpening(), version.refusal());
+            if (!lots.takeOrClaimLots(wait, Math.max(0, extraLots))) {
                 return;
             }
             lots.removeVersion(wait);
@@ -130,7 +131,7 @@ final class LimitCheck {
             long lotMargin,
             boolean isOpening,
             Reason refusal) {
-        int extraLots = computeExtraLots(order, quantity, gatewayQuantity);
+        int extraLots = computeExtraLots(order, quantity, gatewayQuantity, isOpening, refusal);
         // A halt may have begun while a replace waited for its lots. It must refuse the replace, and leave the order.
         Reason reason = refusal == Reason.NONE && !order.isUndecided()
                 ? matcher.getReferenceData().getRefusal(order.getContract())
@@ -145,8 +146,8 @@ final class LimitCheck {
             matcher.placeOrder(order);
         } else {
             lots.releaseLots(order, Math.max(0, -extraLots));
-            order.setGatewayQuantity(gatewayQuantity);
-            order.setOpening(isOpening);
+            order.setOpening(isOpening || order.isOpening());
+            order.setGatewayQuantity(order.isOpening() ? gatewayQuantity : quantity);
             matcher.amendOrder(order, quantity, price, lotMargin, sequence);
         }
     }
@@ -159,7 +160,12 @@ final class LimitCheck {
         }
     }
 
-    private static int computeExtraLots(BookOrder order, int quantity, int gatewayQuantity) {
+    /** A version that does not convert its order has the effect that the earlier versions have left, and a close needs no lots. */
+    private static int computeExtraLots(
+            BookOrder order, int quantity, int gatewayQuantity, boolean isOpening, Reason refusal) {
+        if (!isOpening && !order.isOpening() && refusal == Reason.NONE) {
+            return 0;
+        }
         int coveredQuantity = Math.max(gatewayQuantity, order.getFilledQuantity());
         return (quantity <= coveredQuantity ? 0 : quantity - coveredQuantity) - order.getEngineLots();
     }

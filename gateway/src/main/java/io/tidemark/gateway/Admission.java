@@ -422,9 +422,14 @@ final class Admission {
                     request.price);
             return Reason.NONE;
         }
+        // The loss of a replace that can trade more depends on the mark, which may be of any age.
+        if (!engines.isResponsive(order.contract)
+                && (exposure.computeFigures(order).exceedsLatestQuantity(request.quantity)
+                        || exposure.isMoreAggressive(order.isBuy, request.price))) {
+            return Reason.ENGINE_UNAVAILABLE;
+        }
         if (dependsOnConversion(request, order)) {
-            credit.abandonClaim(request, account);
-            return engines.isResponsive(order.contract) ? Request.PARKED : Reason.ENGINE_UNAVAILABLE;
+            return evaluateConditionalReplace(request, account, order, denial);
         }
         request.isOpening = isOpeningReplace(request, order);
         int extraLots = exposure.computeExtraLots((int) request.quantity, request.isOpening);
@@ -447,6 +452,33 @@ final class Admission {
                 && exposure.computeFigures(order).isLatestOpening()
                 && !exposure.hasCoveredOpeningVersion()
                 && !exceedsPosition(order, exposure.computeExtraLots((int) request.quantity, /* isOpening= */ false));
+    }
+
+    /**
+     * Funds a replace both as an opening order and as a close, so that it can take the effect that the order has when its engine
+     * reaches it. One that has a loss to secure, needs further lots of a limit or lacks funds waits for the conversion instead.
+     */
+    private Reason evaluateConditionalReplace(Request request, AccountState account, Order order, Reason denial) {
+        int quantity = (int) request.quantity;
+        long lotMargin = computeOpeningFreeze(request, order.contract, order.isBuy);
+        if (denial == Reason.NONE
+                && request.lotLoss == 0
+                && exposure.computeExtraLots(quantity, /* isOpening= */ true) == 0
+                && contracts.getCloseCalculator().computeExcessLoss(order.contract, order.isLongSide(), request.price)
+                        == 0) {
+            request.isOpening = false;
+            int extraLots = exposure.computeExtraLots(quantity, /* isOpening= */ false);
+            long extraCents = exposure.computeCentsWith(quantity, lotMargin) - order.frozen;
+            Reason outcome = fundClose(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
+            if (outcome == Reason.NONE) {
+                lifecycle.amendOrderConditionally(request, account, order, lotMargin, extraLots, extraCents);
+            }
+            if (outcome == Reason.NONE || outcome == Request.PARKED) {
+                return outcome;
+            }
+        }
+        credit.abandonClaim(request, account);
+        return engines.isResponsive(order.contract) ? Request.PARKED : Reason.ENGINE_UNAVAILABLE;
     }
 
     private boolean exceedsPosition(Order close, int extraLots) {

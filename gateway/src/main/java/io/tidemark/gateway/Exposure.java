@@ -45,9 +45,13 @@ final class Exposure {
         addUnfrozenLoss(order.quantity, order.unfrozenLotLoss);
         for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == UnconfirmedRequest.Kind.AMENDMENT) {
-                gatewayQuantity = Math.max(gatewayQuantity, pending.isOpening ? pending.gatewayQuantity : 0);
+                gatewayQuantity = Math.max(gatewayQuantity, pending.canOpen() ? pending.gatewayQuantity : 0);
                 hasCoveredOpeningVersion |= pending.isOpening && pending.gatewayQuantity == pending.quantity;
                 addVersion(pending.quantity, pending.price, pending.lotMargin, pending.freezePrice, pending.isOpening);
+                if (pending.isConditional) {
+                    openingLots += computeExtraLots(pending.quantity, /* isOpening= */ true);
+                    isLatestOpening = true;
+                }
                 addUnfrozenLoss(pending.quantity, pending.unfrozenLotLoss);
             }
         }

@@ -118,8 +118,26 @@ final class OrderLifecycle {
     /** Adds an unconfirmed version. The caller has taken the extra credit. */
     void amendOrder(
             Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
+        addVersion(request, account, order, lotMargin, extraLots, extraCents, /* isConditional= */ false);
+    }
+
+    /** Adds a {@linkplain UnconfirmedRequest#isConditional conditional} version, which closes {@code extraLots} more lots. */
+    void amendOrderConditionally(
+            Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
+        addVersion(request, account, order, lotMargin, extraLots, extraCents, /* isConditional= */ true);
+    }
+
+    private void addVersion(
+            Request request,
+            AccountState account,
+            Order order,
+            long lotMargin,
+            int extraLots,
+            long extraCents,
+            boolean isConditional) {
         UnconfirmedRequest version = pendingRequests.appendRequest(
                 order, UnconfirmedRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
+        version.isConditional = isConditional;
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
         version.unfrozenLotLoss = request.unfrozenLotLoss;
@@ -133,7 +151,7 @@ final class OrderLifecycle {
             updateUnfrozenLoss(order, account);
         }
         reserves.addReserve(account, request.addedReserve);
-        if (version.isOpening) {
+        if (version.canOpen()) {
             version.gatewayQuantity = Math.min(version.quantity, order.filledQuantity + order.gatewayLots);
             version.provisionalCents = version.gatewayQuantity < version.quantity ? extraCents : 0;
             addProvisional(order, account, version.provisionalCents);
@@ -194,7 +212,10 @@ final class OrderLifecycle {
         UnconfirmedRequest version = pendingRequests.removeFirst(order);
         Invariant.check(version.isAtEngine(), "an engine answers an amendment", order.key);
         addProvisional(order, account, -version.provisionalCents);
-        hasDecidedConversion |= version.isOpening && !order.isOpening;
+        if (version.isOpening && !order.isOpening) {
+            hasDecidedConversion = true;
+            resolveConditionalVersions(order, /* isConverted= */ report.reason() == Reason.NONE);
+        }
         if (report.reason() == Reason.NONE) {
             order.quantity = version.quantity;
             order.gatewayQuantity = version.gatewayQuantity;
@@ -228,8 +249,9 @@ final class OrderLifecycle {
         account.member.lastTradeIds[contracts.getContract(order.contract).engine()] = fill.tradeId();
         positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
         boolean hadUnfrozenLoss = updateUnfrozenLoss(order, account);
-        long lossCents =
-                Math.max(order.securesLoss ? returnSecuredLoss(order, account) : 0, computeClosingLoss(order, fill));
+        long lossCents = Math.max(
+                order.securesLoss || hasOpeningLoss(order, fill) ? returnSecuredLoss(order, account) : 0,
+                computeClosingLoss(order, fill));
         if (lossCents > 0 && FillAcks.isAwaited(fill)) {
             fillAcks.sendLossReturn(account, order, fill, lossCents);
         }
@@ -324,6 +346,15 @@ final class OrderLifecycle {
         return cents;
     }
 
+    /** Returns whether an opening fill loses more than the tolerance. A market order secures that with its whole freeze. */
+    private boolean hasOpeningLoss(Order order, OrderFilledDecoder fill) {
+        return order.isOpening
+                && OffMarketLoss.computeOpeningExcess(
+                                contracts.computeLoss(order.contract, order.isBuy, fill.price()),
+                                fill.frozenAmount() / fill.quantity())
+                        > 0;
+    }
+
     /** Returns the loss of a closing fill if the margin that it releases may have secured some of that, and otherwise 0. */
     private long computeClosingLoss(Order order, OrderFilledDecoder fill) {
         long lotLoss = order.isOpening ? 0 : contracts.computeLoss(order.contract, order.isBuy, fill.price());
@@ -368,6 +399,17 @@ final class OrderLifecycle {
         addFrozen(order, account, cents);
         if (!order.isOpening) {
             positions.reserveLots(order, lots);
+        }
+    }
+
+    /** After a refused conversion, the versions behind the next one still depend on that. */
+    private static void resolveConditionalVersions(Order close, boolean isConverted) {
+        for (UnconfirmedRequest version = close.firstPending;
+                version != null && (isConverted || !version.isOpening);
+                version = version.next) {
+            if (version.isConditional) {
+                version.resolveEffect(isConverted);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.protocol.Messages;
 import org.jspecify.annotations.Nullable;
 
 /** A cancel or replace of a live order that is answered when the engine reports. Instances are pooled. */
@@ -27,6 +28,12 @@ final class UnconfirmedRequest {
     /** The versions of a close can change to opening, and never back. */
     boolean isOpening;
 
+    /**
+     * Whether this version of a close opens if an earlier conversion succeeds. Until the engine has decided that, it holds the
+     * position like a close, and the margin and the limits like an opening order. It has no loss to secure.
+     */
+    boolean isConditional;
+
     /** What an amendment has added to the freeze, if its engine may refuse it for a limit. */
     long provisionalCents;
 
@@ -35,6 +42,21 @@ final class UnconfirmedRequest {
 
     boolean isAtEngine() {
         return kind == Kind.AMENDMENT || kind == Kind.REFUSED_REPLACE;
+    }
+
+    boolean canOpen() {
+        return isOpening || isConditional;
+    }
+
+    /** Gives a conditional version its effect. */
+    void resolveEffect(boolean opens) {
+        isConditional = false;
+        isOpening = opens;
+        if (!opens) {
+            lotMargin = 0;
+            freezePrice = Messages.NO_PRICE;
+            gatewayQuantity = quantity;
+        }
     }
 
     // Valid only in an order's first request.

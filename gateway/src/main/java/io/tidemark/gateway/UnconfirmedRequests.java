@@ -59,6 +59,7 @@ final class UnconfirmedRequests {
         pending.unfrozenLotLoss = 0;
         pending.gatewayQuantity = quantity;
         pending.isOpening = order.isOpening;
+        pending.isConditional = false;
         pending.provisionalCents = 0;
         pending.next = null;
 
@@ -106,6 +107,7 @@ final class UnconfirmedRequests {
                 output.writeInt(pending.gatewayQuantity);
                 output.writeLong(pending.provisionalCents);
                 output.writeBoolean(pending.isOpening);
+                output.writeBoolean(pending.isConditional);
                 output.writeLong(pending.unfrozenLotLoss);
             }
         }
@@ -122,6 +124,7 @@ final class UnconfirmedRequests {
             pending.gatewayQuantity = input.readInt();
             pending.provisionalCents = input.readLong();
             pending.isOpening = input.readBoolean();
+            pending.isConditional = Snapshots.getVersion(input) >= 4 && input.readBoolean();
             pending.unfrozenLotLoss = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         });
     }

@@ -7,6 +7,8 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.simulated.SimulatedNode;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Requests that meet a denial, a setting or an unconfirmed replace which no longer holds. */
@@ -54,6 +56,51 @@ class OutdatedStateTest extends ScriptedTest {
         assertThat(reduction.getReason()).isEqualTo(Reason.NONE);
         assertThat(exchange.getLedger(0).getLots(0, 0, true)).isEqualTo(2);
         assertThat(exchange.getLedger(0).getLots(0, 0, false)).isZero();
+    }
+
+    @Test
+    void replaceThatCanTradeMoreIsRefusedWithoutCurrentMarks() {
+        assertSucceeds(createSell(COUNTERPARTY, 2, "100"), createBuy(0, 2, "100"));
+        var order = createBuy(0, 4, "60");
+        var close = createClosingSell(0, 1, "140");
+        assertSucceeds(order, close);
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+        runForMs(3_000);
+
+        List<Call> calls = Stream.of(
+                        createReplace(order, 4, "100"),
+                        createReplace(close, 1, "100"),
+                        createReplace(close, 2, "140"),
+                        createReplace(order, 3, "59"),
+                        createReplace(close, 1, "141"))
+                .map(exchange::sendRequest)
+                .toList();
+        runForMs(100);
+        healFaults();
+
+        assertThat(calls)
+                .extracting(Call::getReason)
+                .containsExactly(
+                        Reason.ENGINE_UNAVAILABLE,
+                        Reason.ENGINE_UNAVAILABLE,
+                        Reason.ENGINE_UNAVAILABLE,
+                        Reason.NONE,
+                        Reason.NONE);
+    }
+
+    @Test
+    void freezeThatSecuredTheLossOfAMarketOrderIsNotSpentBeforeTheShardHasTheFill() {
+        assertSucceeds(createDeposit("500"), createBuy(COUNTERPARTY, 40, "86"));
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), getMemberShardGroup());
+
+        // Each lot freezes 150, loses 140 and collects 86, of an equity of 1,500.
+        for (int attempt = 0; attempt < 20; attempt++) {
+            exchange.executeRequest(createMarketSell());
+            runForMs(20);
+        }
+        healFaults();
+
+        assertThat(exchange.getLedger(0).getLots(0, 0, false)).isBetween(5L, 10L);
     }
 
     @Test

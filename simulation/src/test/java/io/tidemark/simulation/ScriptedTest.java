@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
@@ -87,6 +88,11 @@ abstract class ScriptedTest {
     SimulatedRequest.NewOrder createImmediateBuy(int account, long quantity, long price) {
         return new SimulatedRequest.NewOrder(
                 account, ++lastId, 0, Side.BUY, Effect.OPEN, quantity, price, TimeInForce.IOC);
+    }
+
+    SimulatedRequest.NewOrder createMarketSell() {
+        return new SimulatedRequest.NewOrder(
+                0, ++lastId, 0, Side.SELL, Effect.OPEN, 1, Messages.NO_PRICE, TimeInForce.IOC);
     }
 
     SimulatedRequest.NewOrder createImmediateClose(long quantity, long price) {

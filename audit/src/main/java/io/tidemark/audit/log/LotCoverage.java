@@ -195,9 +195,7 @@ final class LotCoverage {
                         gateway, Messages.wrapDecoder(amend, buffer, offset).orderKey()));
                 if (order != null) {
                     order.replaces.add(createVersion(
-                            amend.quantity(),
-                            amend.gatewayQuantity(),
-                            order.version.isOpening() || amend.effectRaw() == Effect.OPEN.value()));
+                            amend.quantity(), amend.gatewayQuantity(), amend.effectRaw() == Effect.OPEN.value()));
                 }
             }
             case OrderAmendedDecoder.TEMPLATE_ID -> {
@@ -205,7 +203,14 @@ final class LotCoverage {
                         gateway, Messages.wrapDecoder(amended, buffer, offset).orderKey()));
                 if (order != null) {
                     Version replace = order.replaces.remove();
-                    order.version = amended.reason() == Reason.NONE ? replace : order.version;
+                    if (amended.reason() == Reason.NONE) {
+                        // A replace keeps the effect that the earlier ones have left, and a close needs no lots.
+                        boolean isOpening = replace.isOpening() || order.version.isOpening();
+                        order.version = new Version(
+                                replace.quantity(),
+                                isOpening ? replace.gatewayQuantity() : replace.quantity(),
+                                isOpening);
+                    }
                     chargeOrder(order, 0);
                 }
             }

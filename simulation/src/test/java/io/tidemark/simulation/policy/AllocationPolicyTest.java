@@ -58,7 +58,7 @@ class AllocationPolicyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"ORDINARY", "OPENING_BURST"})
+    @EnumSource(names = {"ORDINARY", "OPENING_BURST", "MARKET_MAKER_DRAIN"})
     void hedgedMarketMakersHaveNoFalseRejects(Scenario scenario) {
         PolicyTrial trial = runTrial(createOptions(scenario).hedgesMarketMakers(true), COMMIT_TIME);
 
@@ -181,11 +181,6 @@ class AllocationPolicyTest {
         assertThat(falseRejectCount).isLessThanOrEqualTo(3L * seedCount);
         // A ratio would also fail when only the blocked ones get fewer. Ten runs of 30 seeds had 7 to 16 others.
         assertThat(falseRejectCount - blockedCount).isLessThanOrEqualTo(16);
-    }
-
-    @Test
-    void hedgedMarketMakersHaveNoFalseRejectsInADrain() {
-        hedgedMarketMakersHaveNoFalseRejects(Scenario.MARKET_MAKER_DRAIN);
     }
 
     @Test
