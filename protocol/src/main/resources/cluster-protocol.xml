@@ -452,6 +452,22 @@
     <field name="needsResponse" id="1" type="Flag" description="If TRUE, the engine sends all of its marks, and then a MarkProbe"/>
   </sbe:message>
 
+  <!-- Engine to the other engines of its products, or to the shards. The response follows the trades and anchors that it may lack. -->
+  <sbe:message name="MarkSync" id="371" sinceVersion="4">
+    <field name="syncId" id="1" type="int64"/>
+    <field name="isResponse" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- Engine to a shard that it has skipped, behind the trades and anchors: the range of a contract's mark meanwhile. -->
+  <sbe:message name="MarkRange" id="372" sinceVersion="4">
+    <field name="lowest" id="1" type="int64"/>
+    <field name="highest" id="2" type="int64"/>
+    <field name="anchorStamp" id="3" type="int64" description="Of the contract's latest anchor"/>
+    <field name="lowestSinceAnchor" id="4" type="int64"/>
+    <field name="highestSinceAnchor" id="5" type="int64"/>
+    <field name="contract" id="6" type="int32"/>
+  </sbe:message>
+
   <!-- Engine to shard, while another engine is unresponsive. The shard sends that engine the trades and anchors of its products. -->
   <sbe:message name="RelayRequest" id="276" sinceVersion="4">
     <field name="engine" id="1" type="int32"/>

@@ -49,6 +49,7 @@ import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkProbeDecoder;
+import io.tidemark.protocol.wire.MarkSyncDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OpenInterestDecoder;
@@ -357,6 +358,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 dayCloser.onUnpricedContracts(
                         sourceGroup, Messages.wrapDecoder(new UnpricedContractsDecoder(), buffer, offset));
             case MarkProbeDecoder.TEMPLATE_ID -> marks.onMarkProbe(sourceGroup, buffer, offset);
+            case MarkSyncDecoder.TEMPLATE_ID -> marks.onMarkSync(sourceGroup, buffer, offset);
             case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);

@@ -31,6 +31,8 @@ import java.util.stream.Stream;
 final class MarkFeed {
     private static final long RELAY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    final SkippedRanges skippedRanges = new SkippedRanges();
+
     private final int engine;
     private final GroupLayout layout;
     private final Outbox outbox;
@@ -144,6 +146,9 @@ final class MarkFeed {
         for (int group : subscribers) {
             if (!outbox.isResponsive(group)) {
                 skippedGroups.set(group);
+                if (layout.getRole(group) == Role.LEDGER) {
+                    skippedRanges.startRanges(group);
+                }
             } else if (!skippedGroups.get(group)) {
                 sendEvents(group, /* includesSent= */ false, /* isProbeResponse= */ false);
             }
@@ -176,6 +181,14 @@ final class MarkFeed {
         }
     }
 
+    /** Returns the groups of the other engines that share a product with this one. */
+    IntStream listPeerGroups() {
+        BitSet ownProducts = productsByGroup[layout.getEngineGroup(engine)];
+        return IntStream.of(subscribers)
+                .filter(group ->
+                        layout.getRole(group) == Role.ENGINE && productsByGroup[group].intersects(ownProducts));
+    }
+
     long getNextRelayNs() {
         return nextRelayNs;
     }
@@ -192,6 +205,7 @@ final class MarkFeed {
         Snapshots.writeBits(output, unsentProducts);
         Snapshots.writeBits(output, skippedGroups);
         output.writeLong(nextRelayNs);
+        skippedRanges.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -199,7 +213,10 @@ final class MarkFeed {
         Snapshots.readLongs(input, firstUnsentStamps);
         Snapshots.readBits(input, unsentProducts);
         Snapshots.readBits(input, skippedGroups);
-        nextRelayNs = Snapshots.getVersion(input) >= 4 ? input.readLong() : StateMachine.NO_DEADLINE;
+        if (Snapshots.getVersion(input) >= 4) {
+            nextRelayNs = input.readLong();
+            skippedRanges.readSnapshot(input);
+        }
     }
 
     private void sendEvents(int group, boolean includesSent, boolean isProbeResponse) {
@@ -212,6 +229,7 @@ final class MarkFeed {
             }
         }
         if (layout.getRole(group) == Role.LEDGER) {
+            skippedRanges.sendRanges(group, writer);
             writer.begin(progressEncoder).markCount(markCount).probeResponse(Messages.toFlag(isProbeResponse));
             writer.send(group, progressEncoder);
         }

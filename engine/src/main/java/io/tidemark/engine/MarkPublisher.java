@@ -18,6 +18,7 @@ import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkEncoder;
 import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MarkProbeEncoder;
+import io.tidemark.protocol.wire.MarkSyncDecoder;
 import io.tidemark.protocol.wire.PositionTotalDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -28,6 +29,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 
@@ -52,6 +54,8 @@ final class MarkPublisher {
     private final MarkCalculator calculator;
     private final MarkEvents events;
     private final MarkFeed feed;
+    private final MarkSync sync;
+    private final IntConsumer probeResponder = this::respondToProbe;
     private final OpenInterestRecount recount;
     private final MarkEncoder encoder = new MarkEncoder();
     private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
@@ -96,6 +100,7 @@ final class MarkPublisher {
         events = calculator.getEvents();
         openInterests = exchange.computeOpenInterests();
         feed = new MarkFeed(engine, layout, referenceData.get(), events, outbox, writer);
+        sync = new MarkSync(layout, feed, outbox, writer);
         recount = new OpenInterestRecount(layout, writer);
         marks = new long[referenceData.get().getContractCount()];
         Arrays.setAll(marks, contract -> events.getAnchor(contract).price());
@@ -309,9 +314,12 @@ final class MarkPublisher {
 
     void onMarkProbe(int gateway, DirectBuffer buffer, int offset) {
         if (Messages.wrapDecoder(probeDecoder, buffer, offset).needsResponse() == Flag.TRUE) {
-            sendAllMarks(gateway);
-            writer.send(gateway, writer.begin(new MarkProbeEncoder()).needsResponse(Flag.FALSE));
+            sync.onGatewayRequest(gateway);
         }
+    }
+
+    void onMarkSync(int sourceGroup, DirectBuffer buffer, int offset) {
+        sync.onMessage(sourceGroup, Messages.wrapDecoder(new MarkSyncDecoder(), buffer, offset));
     }
 
     /** Sends every shard what it lacks at once, also one that is not responsive. */
@@ -329,6 +337,7 @@ final class MarkPublisher {
         boolean isDue = !changedProducts.isEmpty() && (hasOperatorMark || nowNs >= nextPublicationNs);
         if (isDue || hasLargeMove) {
             feed.sendUnsentEvents();
+            recordSkippedMarks();
         }
         feed.resumeSkippedGroups();
         feed.requestRelays(nowNs);
@@ -337,13 +346,15 @@ final class MarkPublisher {
             nextPublicationNs = nowNs + PUBLICATION_INTERVAL_NS;
         }
         resumeSkippedGateways();
+        sync.endEntry(nowNs, probeResponder);
         hasOperatorMark = false;
         hasLargeMove = false;
     }
 
     long getNextDeadlineNs() {
         return Math.min(
-                feed.getNextRelayNs(), changedProducts.isEmpty() ? StateMachine.NO_DEADLINE : nextPublicationNs);
+                Math.min(feed.getNextRelayNs(), sync.getNextDeadlineNs()),
+                changedProducts.isEmpty() ? StateMachine.NO_DEADLINE : nextPublicationNs);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -355,6 +366,7 @@ final class MarkPublisher {
         feed.writeSnapshot(output);
         Snapshots.writeLongs(output, openInterests);
         recount.writeSnapshot(output);
+        sync.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -367,6 +379,7 @@ final class MarkPublisher {
         feed.readSnapshot(input);
         Snapshots.readLongs(input, openInterests);
         recount.readSnapshot(input);
+        sync.readSnapshot(input);
     }
 
     private void addContracts() {
@@ -379,6 +392,29 @@ final class MarkPublisher {
             marks[contract] = events.getAnchor(contract).price();
             changedProducts.set(events.getProduct(contract));
         }
+    }
+
+    /** A skipped shard also misses what this engine's trades do to the contracts of other engines. */
+    private void recordSkippedMarks() {
+        if (feed.skippedRanges.isEmpty()) {
+            return;
+        }
+        changedProducts.stream()
+                .flatMap(product -> Arrays.stream(events.getContracts(product)))
+                .forEach(contract -> feed.skippedRanges.addMark(
+                        contract,
+                        calculator.computeMark(contract),
+                        events.getAnchor(contract).stamp()));
+    }
+
+    private void respondToProbe(int gateway) {
+        if (!changedProducts.isEmpty()) {
+            feed.sendUnsentEvents();
+            recordSkippedMarks();
+            publishChanges();
+        }
+        sendAllMarks(gateway);
+        writer.send(gateway, writer.begin(new MarkProbeEncoder()).needsResponse(Flag.FALSE));
     }
 
     private void publishChanges() {

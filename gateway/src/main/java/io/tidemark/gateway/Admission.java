@@ -193,7 +193,7 @@ final class Admission {
             return Reason.INSUFFICIENT_POSITION;
         }
         if (!engines.isResponsive(request.contract)) {
-            return Reason.ENGINE_UNAVAILABLE;
+            return awaitMarks(request, account, request.contract);
         }
         if (!orders.hasCapacity(account.member)
                 && !(isFirstClose(request, account) && orders.hasCapacityForClose(account.member))) {
@@ -206,6 +206,15 @@ final class Admission {
         return request.isOpening
                 ? evaluateOpeningOrder(request, account, denial)
                 : evaluateClosingOrder(request, account, denial);
+    }
+
+    /** Returns {@link Request#PARKED} if the current marks of the contract's engine can still arrive in time, else the reason to reject. */
+    private Reason awaitMarks(Request request, AccountState account, int contract) {
+        if (!engines.areMarksExpected(contract, request.arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS)) {
+            return Reason.ENGINE_UNAVAILABLE;
+        }
+        credit.abandonClaim(request, account);
+        return Request.PARKED;
     }
 
     private Reason evaluateClosingOrder(Request request, AccountState account, Reason denial) {
@@ -554,7 +563,7 @@ final class Admission {
             return Reason.INVALID_QUANTITY;
         }
         if (!engines.isResponsive(order.contract)) {
-            return Reason.ENGINE_UNAVAILABLE;
+            return awaitMarks(request, account, order.contract);
         }
         Contract contract = contracts.getContract(order.contract);
         Reason outcome = fundOpeningLots(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);

@@ -59,6 +59,11 @@ final class EngineChannels {
         return markProbes.isCurrent(contracts.getEngineGroup(contract));
     }
 
+    /** Returns whether the contract's engine, which is not responsive, can become so before {@code deadlineNs}. */
+    boolean areMarksExpected(int contract, long deadlineNs) {
+        return markProbes.areMarksExpected(contracts.getEngineGroup(contract), deadlineNs);
+    }
+
     boolean cancelsOnDisconnect(Order order) {
         return cancelsOnDisconnect.test(order.clientId);
     }

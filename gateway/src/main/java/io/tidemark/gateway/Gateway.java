@@ -324,6 +324,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         this.wallTimeUs = wallTimeUs;
         holder.beginEntry(logTimeNs);
         leases.beginEntry(logTimeNs, wallTimeUs);
+        markProbes.beginEntry(logTimeNs);
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
         reserves.getSearches().beginEntry(logTimeNs);
@@ -336,12 +337,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void limitOmittedTime(long maxOmittedNs) {
         leases.limitOmittedTime(maxOmittedNs);
+        markProbes.limitOmittedTime(maxOmittedNs);
         fixAcceptor.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
+        markProbes.onLeaderChange();
         shedder.onLeaderChange();
         forwarder.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);
@@ -416,7 +419,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void endEntry() {
         leases.sendRenewals(holder.getEpoch());
-        markProbes.sendProbes(nowNs);
+        markProbes.sendProbes();
         earlyRemovals.endEntry(nowNs);
         expiredPositions.endEntry();
         fixAcceptor.endEntry();
@@ -587,7 +590,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
             case ExposureQueryDecoder.TEMPLATE_ID ->
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
-            case MarkProbeDecoder.TEMPLATE_ID -> markProbes.onResponse(sourceGroup);
+            case MarkProbeDecoder.TEMPLATE_ID -> {
+                markProbes.onResponse(sourceGroup);
+                parkedRequests.retryLeaseWaits();
+            }
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case EpochFencedDecoder.TEMPLATE_ID -> onEpochFenced(wrapDecoder(new EpochFencedDecoder(), buffer, offset));

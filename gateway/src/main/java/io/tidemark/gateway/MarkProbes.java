@@ -10,16 +10,24 @@ import io.tidemark.replication.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Tells whether the gateway has an engine's current marks. A channel turns unresponsive only if it has a message, so every engine gets a
- * periodic probe. An engine that was unresponsive counts as current again only once it has sent all of its marks.
+ * periodic probe. An engine that was unresponsive counts as current again only once it has sent all of its marks. So does
+ * every engine after an outage of this gateway, during which it sent no probe.
  */
 final class MarkProbes {
     /** With the channel's timeout of 1 s, this keeps a mark's age below 2 s. */
     private static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(900);
+
+    /** Marks are outdated if a periodic probe is this late, which equals the channel's timeout. */
+    private static final long MAX_LATENESS_NS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A response that takes longer may have waited in a channel. */
+    private static final long MAX_AGE_NS = PROBE_INTERVAL_NS + MAX_LATENESS_NS;
 
     private final GroupLayout layout;
     private final Outbox outbox;
@@ -29,39 +37,79 @@ final class MarkProbes {
     /** The engine groups whose marks have been requested. */
     private final BitSet awaitedGroups = new BitSet();
 
+    /** Those of them that have been unresponsive since the request, as the shards know. */
+    private final BitSet unreachableGroups = new BitSet();
+
+    /** By group, the log time of the outstanding request. */
+    private final long[] requestTimesNs;
+
     private long nextProbeNs = PROBE_INTERVAL_NS;
+
+    private boolean hasHadLeader;
+
+    // Of the current entry.
+    private long nowNs;
+    private long omittedNs;
 
     MarkProbes(GroupLayout layout, Outbox outbox, MessageWriter writer) {
         this.layout = layout;
         this.outbox = outbox;
         this.writer = writer;
+        requestTimesNs = new long[layout.getGroupCount()];
+    }
+
+    void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
+        omittedNs = MAX_AGE_NS;
+    }
+
+    void limitOmittedTime(long maxOmittedNs) {
+        omittedNs = Math.min(MAX_AGE_NS, maxOmittedNs);
+    }
+
+    /** Log time stops while the gateway has no leader, and prices do not. So probes age by the omitted time. */
+    void onLeaderChange() {
+        if (hasHadLeader) {
+            nextProbeNs -= omittedNs;
+            Arrays.setAll(requestTimesNs, group -> requestTimesNs[group] - omittedNs);
+        }
+        hasHadLeader = true;
     }
 
     boolean isCurrent(int engineGroup) {
-        return outbox.isResponsive(engineGroup) && !awaitedGroups.get(engineGroup);
+        return outbox.isResponsive(engineGroup) && !awaitedGroups.get(engineGroup) && !isOverdue();
+    }
+
+    /** Returns whether the marks of an engine that is not current can still arrive before {@code deadlineNs}. */
+    boolean areMarksExpected(int engineGroup, long deadlineNs) {
+        return nowNs < deadlineNs && outbox.isResponsive(engineGroup);
     }
 
     boolean areAllCurrent() {
-        return awaitedGroups.isEmpty();
+        return unreachableGroups.isEmpty();
     }
 
     void onResponse(int engineGroup) {
+        if (nowNs - requestTimesNs[engineGroup] >= MAX_AGE_NS) {
+            sendProbe(engineGroup, /* needsResponse= */ true);
+            return;
+        }
         awaitedGroups.clear(engineGroup);
-        sendStatus(engineGroup, /* isReachable= */ true);
+        if (unreachableGroups.get(engineGroup)) {
+            sendStatus(engineGroup, /* isReachable= */ true);
+        }
     }
 
     /** An engine with an outstanding request gets no probe, which bounds the backlog of its channel. */
-    void sendProbes(long nowNs) {
+    void sendProbes() {
         boolean isDue = nowNs >= nextProbeNs;
         for (int engine = 0; engine < layout.engineCount(); engine++) {
             int group = layout.getEngineGroup(engine);
-            boolean isUnresponsive = !outbox.isResponsive(group);
-            if ((isDue || isUnresponsive) && !awaitedGroups.get(group)) {
-                awaitedGroups.set(group, isUnresponsive);
-                writer.send(group, writer.begin(encoder).needsResponse(Messages.toFlag(isUnresponsive)));
-                if (isUnresponsive) {
-                    sendStatus(group, /* isReachable= */ false);
-                }
+            if (!awaitedGroups.get(group) && (isDue || !isCurrent(group))) {
+                sendProbe(group, /* needsResponse= */ !isCurrent(group));
+            }
+            if (!outbox.isResponsive(group) && !unreachableGroups.get(group)) {
+                sendStatus(group, /* isReachable= */ false);
             }
         }
         if (isDue) {
@@ -76,22 +124,39 @@ final class MarkProbes {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(nextProbeNs);
         Snapshots.writeBits(output, awaitedGroups);
+        Snapshots.writeBits(output, unreachableGroups);
+        Snapshots.writeLongs(output, requestTimesNs);
+        output.writeBoolean(hasHadLeader);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         if (Snapshots.getVersion(input) >= 4) {
             nextProbeNs = input.readLong();
             Snapshots.readBits(input, awaitedGroups);
+            Snapshots.readBits(input, unreachableGroups);
+            Snapshots.readLongs(input, requestTimesNs);
         }
+        hasHadLeader = Snapshots.getVersion(input) < 4 || input.readBoolean();
     }
 
     /** Tells the shards whether acknowledgements of the engine's fills can be expected. */
     private void sendStatus(int engineGroup, boolean isReachable) {
+        unreachableGroups.set(engineGroup, !isReachable);
         EngineStatusEncoder status = writer.begin(new EngineStatusEncoder())
                 .engine(layout.getIndexInRole(engineGroup))
                 .reachable(Messages.toFlag(isReachable));
         for (int shard = 0; shard < layout.shardCount(); shard++) {
             writer.send(layout.getShardGroup(shard), status);
         }
+    }
+
+    private boolean isOverdue() {
+        return nowNs - nextProbeNs >= MAX_LATENESS_NS;
+    }
+
+    private void sendProbe(int engineGroup, boolean needsResponse) {
+        awaitedGroups.set(engineGroup, needsResponse);
+        requestTimesNs[engineGroup] = nowNs;
+        writer.send(engineGroup, writer.begin(encoder).needsResponse(Messages.toFlag(needsResponse)));
     }
 }

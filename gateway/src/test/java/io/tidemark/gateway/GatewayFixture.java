@@ -20,8 +20,10 @@ import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
 import io.tidemark.protocol.wire.MarkEncoder;
+import io.tidemark.protocol.wire.MarkProbeEncoder;
 import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
@@ -438,6 +440,14 @@ abstract class GatewayFixture {
         output.results().keySet().forEach(this::recordResponse);
         events.addAll(output.events());
         results.putAll(output.results());
+        // The engine responds to a request for its marks at once.
+        if (engine.hasMarkRequest && !replicas.unresponsiveGroups.get(ENGINE_GROUP)) {
+            engine.hasMarkRequest = false;
+            applyMessage(
+                    ENGINE_GROUP,
+                    new UnsafeBuffer(
+                            Messages.encode(new MarkProbeEncoder(), response -> response.needsResponse(Flag.FALSE))));
+        }
     }
 
     private void recordResponse(long requestId) {

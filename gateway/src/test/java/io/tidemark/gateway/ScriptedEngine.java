@@ -69,6 +69,9 @@ final class ScriptedEngine {
     private final Limits limits;
     private long tradeCount;
 
+    /** Whether the gateway awaits the response to a {@code MarkProbe}. */
+    boolean hasMarkRequest;
+
     ScriptedEngine(Consumer<byte[]> gatewayChannel, Limits limits) {
         this.limits = limits;
         this.gatewayChannel = gatewayChannel;
@@ -77,6 +80,8 @@ final class ScriptedEngine {
     /** Takes an accepted order at once. Any other message stays in flight until {@link #readMessage}. */
     void receive(DirectBuffer message) {
         if (Messages.getTemplateId(message, 0) == MarkProbeDecoder.TEMPLATE_ID) {
+            hasMarkRequest |=
+                    Messages.wrapDecoder(new MarkProbeDecoder(), message, 0).needsResponse() == Flag.TRUE;
             return;
         }
         if (Messages.getTemplateId(message, 0) != PlaceOrderDecoder.TEMPLATE_ID || isUndecidedOrder(message)) {

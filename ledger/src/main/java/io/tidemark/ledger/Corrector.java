@@ -90,13 +90,26 @@ final class Corrector {
     /** Recomputes the marks of a product that has new trades. */
     void onTrades(int product) {
         for (int contract : marks.getContracts(product)) {
+            long previousPrice = marks.getPrice(contract);
             if (marks.updatePrice(contract)) {
-                long move = shard.getReferenceData().computeLotValue(contract, marks.getPrice(contract))
-                        - passValuation.getLotValue(contract);
-                hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move))
-                        >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
+                long move = computeMoveSincePass(contract, marks.getPrice(contract));
+                long previousMove = computeMoveSincePass(contract, previousPrice);
+                hasLargeMove |= isLargeMove(contract, move);
+                // A backlog can have a move and its reversal, with no pass in between.
+                if (isLargeMove(contract, previousMove)
+                        && Long.signum(move - previousMove) == -Long.signum(previousMove)) {
+                    marks.addMissedRange(contract, previousPrice, previousPrice);
+                }
             }
         }
+    }
+
+    private long computeMoveSincePass(int contract, long price) {
+        return marks.computeLotValue(contract, price) - passValuation.getLotValue(contract);
+    }
+
+    private boolean isLargeMove(int contract, long move) {
+        return MarginMath.roundDownToCents(Math.abs(move)) >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
     }
 
     /** Applies an operator's mark or a settlement price, unless it is a repetition. */
@@ -298,6 +311,9 @@ final class Corrector {
 
     private void endPass() {
         isUrgent = false;
+        if (!marks.missed.isEmpty()) {
+            marks.missed.removeAppliedRanges(computeCorrectedVersion());
+        }
         if (isPassRunning) {
             isPassRunning = false;
             shard.getCounter(LedgerCounter.CORRECTION_PASS_MICROSECONDS)

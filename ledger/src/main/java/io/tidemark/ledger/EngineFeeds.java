@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.MarkRangeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -109,6 +110,13 @@ final class EngineFeeds {
         }
     }
 
+    void onRange(MarkRangeDecoder range) {
+        marks.addMissedRange(range.contract(), range.lowest(), range.highest());
+        marks.widenRangeSinceAnchor(
+                range.contract(), range.anchorStamp(), range.lowestSinceAnchor(), range.highestSinceAnchor());
+        corrector.requestPass();
+    }
+
     void onTrade(DirectBuffer buffer, int offset) {
         tradedProducts.set(marks.addTrade(buffer, offset));
     }
@@ -124,6 +132,9 @@ final class EngineFeeds {
         int engine = shard.layout.getIndexInRole(engineGroup);
         markCounts[engine] = progress.markCount();
         feedMonitor.onProgress(engine, progress.probeResponse() == Flag.TRUE);
+        if (progress.probeResponse() == Flag.TRUE && feedMonitor.getStaleCount() == 0) {
+            marks.missed.advanceEpoch(feedMonitor.computeConfirmedTimeNs());
+        }
     }
 
     List<FeedPosition> listPositions() {

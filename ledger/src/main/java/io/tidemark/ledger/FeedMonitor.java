@@ -90,6 +90,11 @@ final class FeedMonitor {
         return false;
     }
 
+    /** Returns the log time up to which the shard has all that the engines had committed. */
+    long computeConfirmedTimeNs() {
+        return Arrays.stream(confirmedProbeTimesNs).min().orElseThrow();
+    }
+
     boolean isStale(int engine) {
         return staleEngines.get(engine);
     }

@@ -53,6 +53,8 @@ import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
+import io.tidemark.protocol.wire.MarkRangeDecoder;
+import io.tidemark.protocol.wire.MarkSyncDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.OpenInterestDecoder;
 import io.tidemark.protocol.wire.OpenInterestLevelDecoder;
@@ -253,6 +255,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             }
             case TokenStatusDecoder.TEMPLATE_ID ->
                 shard.settings.getTokenRegistry().applyStatus(buffer, offset, shard.layout, Role.LEDGER, shard.writer);
+            case MarkRangeDecoder.TEMPLATE_ID ->
+                feeds.onRange(Messages.wrapDecoder(new MarkRangeDecoder(), buffer, offset));
             case MarkDecoder.TEMPLATE_ID -> feeds.onMark(Messages.wrapDecoder(new MarkDecoder(), buffer, offset));
             case BarrierDecoder.TEMPLATE_ID ->
                 leases.onBarrier(
@@ -272,6 +276,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case StepPermitReturnDecoder.TEMPLATE_ID ->
                 stepPermits.onReturn(sourceGroup, Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset));
             case PositionQueryDecoder.TEMPLATE_ID -> members.sendPositionTotals(sourceGroup);
+            case MarkSyncDecoder.TEMPLATE_ID ->
+                MarkRelay.respondToSync(
+                        shard,
+                        marks.getEvents(),
+                        sourceGroup,
+                        Messages.wrapDecoder(new MarkSyncDecoder(), buffer, offset)
+                                .syncId());
             case RelayRequestDecoder.TEMPLATE_ID ->
                 MarkRelay.relayEvents(
                         shard,

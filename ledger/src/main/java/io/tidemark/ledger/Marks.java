@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The latest mark of each contract, and a version that counts the changes of marks, anchors and margin rates. */
 final class Marks {
+    final MissedMarks missed = new MissedMarks();
+
     private final Shard shard;
     private long[] prices;
     private long[] impliedPrices;
@@ -183,6 +185,23 @@ final class Marks {
         return true;
     }
 
+    /** Starts a version, so that every member's next revaluation considers the range. */
+    void addMissedRange(int contract, long lowest, long highest) {
+        missed.addRange(contract, lowest, highest, ++version);
+    }
+
+    /** Adds marks that followed the contract's anchor with {@code anchorStamp}, unless the shard has a later one. */
+    void widenRangeSinceAnchor(int contract, long anchorStamp, long lowest, long highest) {
+        if (anchorStamp >= events.getAnchor(contract).stamp()) {
+            lowestPrices[contract] = Math.min(lowestPrices[contract], lowest);
+            highestPrices[contract] = Math.max(highestPrices[contract], highest);
+        }
+    }
+
+    long computeLotValue(int contract, long price) {
+        return shard.getReferenceData().computeLotValue(contract, price);
+    }
+
     void onMarginRateChange() {
         version++;
     }
@@ -207,6 +226,7 @@ final class Marks {
         for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices)) {
             Snapshots.writeLongs(output, values);
         }
+        missed.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -221,6 +241,7 @@ final class Marks {
             for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices)) {
                 Snapshots.readLongs(input, values);
             }
+            missed.readSnapshot(input);
             return;
         }
         // Release 0.3.0 did not record the range, so it is the widest possible until the next anchor.

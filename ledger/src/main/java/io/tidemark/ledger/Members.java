@@ -149,8 +149,8 @@ final class Members {
         }
         accountPositions.addLots(account, contract, isLong, lots);
         memberPositions.addLots(member.index, contract, isLong, lots);
-        long gainPerLongLot = member.valuation.getLotValue(contract)
-                - shard.getReferenceData().computeLotValue(contract, fill.price());
+        long lotValue = shard.getReferenceData().computeLotValue(contract, fill.price());
+        long gainPerLongLot = member.valuation.getLotValue(contract) - lotValue;
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
         member.unconfirmedGains.addFill(
                 marks.getProduct(contract),
@@ -159,6 +159,8 @@ final class Members {
                 fill.tradeId(),
                 isLong ? lots : -lots,
                 gainPerLongLot);
+        member.unconfirmedGains.addExit(
+                member.index, contract, isLong ? lots : -lots, lotValue, memberPositions, marks);
         member.fillCount++;
     }
 

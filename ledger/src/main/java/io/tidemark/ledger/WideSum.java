@@ -47,6 +47,12 @@ public final class WideSum {
         return toBigInteger().mod(BigInteger.valueOf(divisor)).longValueExact();
     }
 
+    void add(WideSum other) {
+        long sum = low + other.low;
+        high += other.high + (Long.compareUnsigned(sum, low) < 0 ? 1 : 0);
+        low = sum;
+    }
+
     void copyFrom(WideSum other) {
         high = other.high;
         low = other.low;

@@ -2,10 +2,16 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** FRONT falls to 80 during a partition. M cannot fund 100 lots of BACK at 100 and their loss against that mark. */
 class StaleGatewayMarkTest {
@@ -49,13 +55,86 @@ class StaleGatewayMarkTest {
         assertThat(buyBack()).isEqualTo("rejected insufficient_funds");
     }
 
+    @Test
+    void returningEngineConfirmsNoMarkBeforeItHasTheLeadsTrades() {
+        cluster.isolateGroup(backEngine);
+        market.openLots("FRONT", 1, "100");
+        cluster.runFor(CORRECTION_CYCLE);
+        market.openLots("FRONT", 500, "80");
+
+        List<Long> orderIds = new ArrayList<>();
+        for (int step = 0; step < 12; step++) {
+            // The link to the gateway recovers first.
+            cluster.healChannels();
+            if (step < 8) {
+                IntStream.range(1, cluster.layout.getGroupCount())
+                        .forEach(group -> cluster.cutChannel(group, backEngine));
+            }
+            orderIds.add(sendBuy());
+            cluster.runStep();
+        }
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+
+        assertThat(orderIds)
+                .map(market.exchange::getStatus)
+                .isSubsetOf("rejected engine_unavailable", "rejected insufficient_funds");
+        assertThat(buyBack()).isEqualTo("rejected insufficient_funds");
+    }
+
+    @Test
+    void returningEngineTakesOrdersWhileTheLeadsEngineIsStopped() {
+        cluster.isolateGroup(backEngine);
+        market.openLots("FRONT", 1, "100");
+        cluster.runFor(CORRECTION_CYCLE);
+        market.openLots("FRONT", 500, "80");
+
+        cluster.healChannels();
+        cluster.isolateGroup(leadEngine);
+        cluster.runFor(CORRECTION_CYCLE);
+
+        assertThat(cluster.getGateway(GATEWAY).getView().getMark(2)).isEqualTo(Prices.parse("80"));
+        assertThat(buyBack()).isNotEqualTo("rejected engine_unavailable").startsWith("rejected");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void returningGatewayDecidesItsFirstOrderAtTheCurrentMark(boolean hasNewLeader) {
+        cluster.cutChannel(backEngine, GATEWAY);
+        cluster.cutChannel(leadEngine, GATEWAY);
+        market.exchange.setMark("BACK", "80");
+
+        if (hasNewLeader) {
+            cluster.changeLeader(GATEWAY);
+        } else {
+            cluster.pauseFor(CORRECTION_CYCLE);
+        }
+        long orderId = sendBuy();
+        cluster.runFor(Duration.ofMillis(50));
+        market.healChannels();
+
+        assertThat(market.exchange.getStatus(orderId))
+                .isIn("rejected insufficient_funds", "rejected engine_unavailable");
+        assertThat(buyBack()).isEqualTo("rejected insufficient_funds");
+    }
+
+    @Test
+    void ordersWaitForTheMarksAfterAnOutageOfTheGateway() {
+        cluster.pauseFor(CORRECTION_CYCLE);
+
+        assertThat(buyBack()).isEqualTo("accepted");
+    }
+
+    private long sendBuy() {
+        return market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 100, "100");
+    }
+
     private void partitionGroups(int first, int second) {
         cluster.cutChannel(first, second);
         cluster.cutChannel(second, first);
     }
 
     private String buyBack() {
-        long orderId = market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 100, "100");
+        long orderId = sendBuy();
         cluster.runFor(TestExchange.QUIESCENCE_DELAY);
         return market.exchange.getStatus(orderId);
     }

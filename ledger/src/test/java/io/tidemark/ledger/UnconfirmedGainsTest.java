@@ -3,11 +3,18 @@ package io.tidemark.ledger;
 import static io.tidemark.ledger.MarkFixture.createMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
 class UnconfirmedGainsTest {
@@ -121,6 +128,88 @@ class UnconfirmedGainsTest {
 
         market.completeCommand(createMark("BACK", "110"));
         assertWithheld("0");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"FRONT", "BACK"})
+    void fallThatASkippedShardMissedStaysUnconfirmed(String heldContract) {
+        buyLots(heldContract, 9, "100");
+        market.openLots("FRONT", 1_000, "100");
+        skipShards();
+        reverseFall("FRONT");
+
+        market.healChannels();
+
+        // The idle lot of the other month follows the lead too.
+        assertWithheld("1100");
+        market.completeCommand(MarkFixture.createProductMark("FRONT", "100"));
+        assertWithheld("0");
+    }
+
+    @Test
+    void closeAfterAFallThatASkippedShardMissedStaysUnconfirmed() {
+        buyLots("BACK", 9, "100");
+        market.openLots("FRONT", 1_000, "100");
+        market.executeTrade("L", "M", "BACK", Effect.CLOSE, 3, "100");
+        market.cluster.runFor(Duration.ofSeconds(2));
+        skipShards();
+        reverseFall("FRONT");
+        market.executeTrade("L", "M", "BACK", Effect.CLOSE, 7, "100");
+
+        market.healChannels();
+
+        assertWithheld("800");
+    }
+
+    @Test
+    void fallAfterAMarkThatASkippedShardMissedStaysUnconfirmed() {
+        market.openLots("FRONT", 1_000, "100");
+        skipShards();
+        market.openLots("FRONT", 1_000, "80");
+        market.exchange.executeCommand(MarkFixture.createProductMark("FRONT", "100"));
+        reverseFall("FRONT");
+
+        market.healChannels();
+
+        assertWithheld("200");
+    }
+
+    @Test
+    void lastingFallThatASkippedShardMissedWithholdsNothing() {
+        market.openLots("FRONT", 1_000, "100");
+        skipShards();
+        market.openLots("FRONT", 1_000, "90");
+
+        market.healChannels();
+
+        assertWithheld("0");
+    }
+
+    @Test
+    void fallAndReversalInOneBacklogStayUnconfirmed() {
+        market.openLots("FRONT", 1_000, "100");
+        cutFeeds();
+        for (String price : List.of("90", "100")) {
+            market.exchange.sendOrder("L", "FRONT", Side.SELL, Effect.OPEN, 1_000, price);
+            market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 1_000, price);
+            market.cluster.runFor(Duration.ofMillis(200));
+        }
+
+        market.healChannels();
+
+        assertWithheld("200");
+    }
+
+    /** Cuts the channels from FRONT's engine to the shards until that engine finds them unresponsive. */
+    private void skipShards() {
+        cutFeeds();
+        market.openLots("FRONT", 1, "100");
+        market.cluster.runFor(Duration.ofSeconds(1));
+    }
+
+    private void cutFeeds() {
+        GroupLayout layout = market.cluster.layout;
+        layout.listGroups(Role.LEDGER).forEach(group -> market.cluster.cutChannel(layout.getEngineGroup(0), group));
     }
 
     private void reverseFall(String contract) {
