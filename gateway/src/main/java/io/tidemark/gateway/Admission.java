@@ -259,6 +259,9 @@ final class Admission {
         request.unfrozenLotLoss = replaced == null
                 ? reserves.computeUnfrozenLoss(account, contract, /* isLong= */ !isBuy, lots, price)
                 : reserves.computeUnfrozenLoss(replaced, lots, price);
+        if (!canEstimate(request) && account.isReserveEstimated) {
+            reserves.releaseExcess(account);
+        }
         return excess - request.unfrozenLotLoss;
     }
 
@@ -305,14 +308,20 @@ final class Admission {
             int lots,
             long otherCents,
             Reason denial) {
-        if (denial == Reason.NONE && reserves.allowsEstimate(account)) {
-            long cents = reserves.computeEstimatedIncrease(account, contract, request.isOpening, lots);
+        if (denial == Reason.NONE && canEstimate(request) && reserves.allowsEstimate(account)) {
+            long cents = reserves.computeEstimatedIncrease(
+                    account, contract, request.isOpening, lots, request.unfrozenLotLoss);
             request.isReserveEstimated = credit.hasIdleFunds(account, cents + CloseReserves.capCents(otherCents));
             if (request.isReserveEstimated) {
                 return cents;
             }
         }
         return reserves.computeAddedReserve(account, contract, isLong, request.isOpening, lots);
+    }
+
+    /** The unfrozen loss of a replace adds nothing to the exact reserve, but an estimate may be below that. */
+    private static boolean canEstimate(Request request) {
+        return !request.isReplace || request.unfrozenLotLoss == 0;
     }
 
     /** Follows the funding of {@link #computeAddedReserve}. */

@@ -146,13 +146,16 @@ final class CloseReserves {
         }
     }
 
-    /** Returns what an estimate must add for a further order of {@code lots}. */
-    long computeEstimatedIncrease(AccountState account, int contract, boolean isOpening, int lots) {
+    /** Returns what an estimate must add for a further order of {@code lots}, which each have {@code unfrozenLotLoss}. */
+    long computeEstimatedIncrease(
+            AccountState account, int contract, boolean isOpening, int lots, long unfrozenLotLoss) {
         dropFencedReserve(account);
         long slack = account.isReserveEstimated ? account.unfundedSlack : computeUnfundedSlack(account);
         long maxReserve = account.isReserveEstimated ? account.maxReserve : computeMaxReserve(account);
         return Math.min(
-                capCents(contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots) + slack),
+                capCents(contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots)
+                        + slack
+                        + capCents(MarginMath.multiplySaturated(lots, unfrozenLotLoss))),
                 Math.max(0, maxReserve - account.closeReserve));
     }
 
@@ -252,7 +255,7 @@ final class CloseReserves {
         if (lotLoss == close.reservedLotLoss && lots == close.reservedLossLots) {
             return false;
         }
-        if (account.isReserveEstimated && (lotLoss > close.reservedLotLoss || lots > close.reservedLossLots)) {
+        if (account.isReserveEstimated && close.reservedLossLots == 0) {
             account.liveCloseBound =
                     capCents(account.liveCloseBound + capCents(MarginMath.multiplySaturated(lots, lotLoss)));
         }
@@ -513,7 +516,8 @@ final class CloseReserves {
 
     /** Returns false if the slice lacks what the fill adds to the estimate, or the estimate is at its cap, which a fill moves. */
     private boolean tryEstimateFill(AccountState account, Order order, int lots) {
-        if (account.isReserveEstimated && account.closeReserve >= account.maxReserve) {
+        boolean disregardsSpreads = contracts.getCloseCalculator().disregardsSpreads();
+        if (account.isReserveEstimated ? account.closeReserve >= account.maxReserve : disregardsSpreads) {
             return false;
         }
         long bound = contracts.getCloseCalculator().computeBound(order.contract, lots);
@@ -521,13 +525,17 @@ final class CloseReserves {
         removeBound(account, closedBound);
         account.maxReserve = Long.MAX_VALUE;
         account.filledCloseBound = capCents(account.filledCloseBound + closedBound);
-        if (order.isOpening) {
-            account.liveCloseBound = capCents(
-                    account.liveCloseBound + contracts.getCloseCalculator().computeAddedSlack(order.contract, lots));
-        }
         // Any fill can lower the current requirement, and an opening one can also raise the worst.
+        long riseCents = order.isOpening ? 2 * bound : bound;
+        long addedSlack = order.isOpening ? contracts.getCloseCalculator().computeAddedSlack(order.contract, lots) : 0;
+        if (disregardsSpreads) {
+            // No bound covers the credits that a fill can add.
+            riseCents = computeFreedMargin(order, lots);
+            addedSlack = riseCents + bound;
+        }
+        account.liveCloseBound = capCents(account.liveCloseBound + addedSlack);
         long extraCents = Math.min(
-                (order.isOpening ? 2 * bound : bound) + account.unfundedSlack,
+                riseCents + account.unfundedSlack,
                 account.liveCloseBound + account.filledCloseBound - account.closeReserve);
         if (extraCents > 0 && !holder.tryTake(account.member.getFundsSlice(), extraCents)) {
             return false;
@@ -556,14 +564,19 @@ final class CloseReserves {
 
     /** The worst and the current requirement can each exceed the bounds of later fills by the slack. */
     private long computeUnfundedSlack(AccountState account) {
-        long slack = contracts.getCloseCalculator().computeSlack(positions.getHeldLots(), account.index);
-        return Math.max(0, Math.min(2 * slack, computeMaxNeed(account) - account.closeReserve));
+        CloseCalculator calculator = contracts.getCloseCalculator();
+        PositionStore held = positions.getHeldLots();
+        long slack = calculator.disregardsSpreads()
+                ? calculator.computeIncreaseWithoutCredits(held, positions.getLiveOrders(), account.index)
+                        - account.closeReserve
+                : 2 * calculator.computeSlack(held, account.index);
+        return Math.max(0, Math.min(slack, computeMaxNeed(account) - account.closeReserve));
     }
 
     private long computeMaxNeed(AccountState account) {
-        CloseCalculator calculator = contracts.getCloseCalculator();
-        return capCents(calculator.sumBounds(positions.getLiveOrders(), account.index)
-                + calculator.computeSlack(positions.getHeldLots(), account.index));
+        return contracts
+                .getCloseCalculator()
+                .computeLinearIncrease(positions.getHeldLots(), positions.getLiveOrders(), account.index);
     }
 
     private long computeMaxReserve(AccountState account) {

@@ -24,6 +24,9 @@ final class CloseSearches {
 
     private long nowNs;
 
+    /** Not replicated. */
+    private long searchCount;
+
     CloseSearches(Positions positions, int accountCount) {
         this.positions = positions;
         scheduledAccounts = new ArrayList<>(accountCount);
@@ -44,7 +47,12 @@ final class CloseSearches {
                 && isLarge(account);
     }
 
+    long getSearchCount() {
+        return searchCount;
+    }
+
     void recordSearch(AccountState account) {
+        searchCount++;
         if (!account.isSearchScheduled && isLarge(account)) {
             account.nextSearchNs = nowNs + INTERVAL_NS;
         }

@@ -266,6 +266,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return reserves.mayFundOpeningOrders(accounts.getAccount(account));
     }
 
+    /** Returns how often this replica has computed a close reserve from a portfolio, rather than estimating it. */
+    public long getCloseSearchCount() {
+        return reserves.getSearches().getSearchCount();
+    }
+
     public boolean isExemptFromCloseFunding(int member) {
         GatewayMember state = accounts.findMember(member);
         return state != null && reserves.getExits().isExempt(state);

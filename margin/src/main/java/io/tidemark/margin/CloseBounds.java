@@ -78,6 +78,12 @@ final class CloseBounds {
         return roundUpToCents(weight * unitExcess + skewFactor * Math.abs(skew) - skew);
     }
 
+    /** Returns whether the uniform margin is 0, so that the lots' bounds are those of a requirement without credits. */
+    boolean disregardsSpreads() {
+        updateLosses();
+        return skewFactor == 1;
+    }
+
     /** Returns the most that one lot adds to {@link #computeSlack}. {@link #computeLotBound} includes it. */
     long computeLotSlack(int contract) {
         updateLosses();

@@ -69,6 +69,40 @@ public final class CloseCalculator {
         return bounds.computeSlack(held, account);
     }
 
+    /**
+     * Returns whether the exchange's chains of spreads are too steep for the {@linkplain CloseBounds bounds} to follow. {@link
+     * #computeSlack} is then the whole scan, and {@link #computeIncreaseWithoutCredits} is a far closer start for an estimate.
+     */
+    public boolean disregardsSpreads() {
+        return bounds.disregardsSpreads();
+    }
+
+    /** Bounds {@link #computeIncrease} by the bounds of the live orders. It holds for any subset of them, less the others' bounds. */
+    public long computeLinearIncrease(PositionStore held, LiveOrders orders, int account) {
+        long slack = disregardsSpreads() ? portfolio.computeCredits(held, account) : computeSlack(held, account);
+        return Math.min(sumBounds(orders, account) + Math.min(slack, Money.MAX_CENTS), Money.MAX_CENTS + 1);
+    }
+
+    /**
+     * Bounds {@link #computeIncrease} as if any fill ended all credits. If the bounds {@link #disregardsSpreads}, a further order raises
+     * the true amount of that by at most its {@link #computeUnfrozenBound}. It takes time linear in the portfolio.
+     */
+    public long computeIncreaseWithoutCredits(PositionStore held, LiveOrders orders, int account) {
+        long increase = Math.min(portfolio.computeCredits(held, account), Money.MAX_CENTS)
+                + orders.losses().sumLossesBeyondMargin(account, portfolio);
+        indexOpenedPositions(held, orders, account);
+        for (int entry = 0; entry < scratchPositions.getEntryCount(SCRATCH_ACCOUNT); entry++) {
+            if (group.selectGroup(scratchPositions.getEntryContract(SCRATCH_ACCOUNT, entry))) {
+                hedgeBounds.loadWithoutSpreads(
+                        scratchPositions, SCRATCH_ACCOUNT, /* includesOpening= */ true, orders, account);
+                increase = Math.min(
+                        increase + hedgeBounds.computeClosingIncrease() + hedgeBounds.computeOpeningExcess(),
+                        Money.MAX_CENTS + 1);
+            }
+        }
+        return increase;
+    }
+
     /** Returns the most that a fill of {@code lots} adds to {@link #computeSlack}. Its bound includes that amount. */
     public long computeAddedSlack(int contract, long lots) {
         return Math.min(MarginMath.multiplySaturated(lots, bounds.computeLotSlack(contract)), Money.MAX_CENTS + 1);
@@ -109,7 +143,9 @@ public final class CloseCalculator {
         long increase = searchGroups(held, orders, account);
         long openingExcess = sumOpeningExcess(held, orders, account);
         if (openingExcess > 0 && isLargePortfolio(held, account)) {
-            increase = Math.min(increase + openingExcess, sumBounds(orders, account) + computeSlack(held, account));
+            increase = Math.min(increase + openingExcess, computeLinearIncrease(held, orders, account));
+            // Both parts may have counted the loss of all credits.
+            increase = Math.min(increase, computeIncreaseWithoutCredits(held, orders, account));
         } else {
             increase += openingExcess;
         }

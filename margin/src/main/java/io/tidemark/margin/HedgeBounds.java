@@ -52,18 +52,24 @@ final class HedgeBounds {
      * @param includesOpening whether they include the lots of the opening orders, which are otherwise disregarded
      */
     void loadGroup(PositionStore entries, int entriesAccount, boolean includesOpening, LiveOrders orders, int account) {
+        loadWithoutSpreads(entries, entriesAccount, includesOpening, orders, account);
+        totals.findSpreads();
+        for (int position = totals.getSpreadCount() - 1; position >= 0; position--) {
+            prependSpread(totals.getSpread(position));
+        }
+    }
+
+    /** Like {@link #loadGroup}, for bounds of the requirement before its credits. */
+    void loadWithoutSpreads(
+            PositionStore entries, int entriesAccount, boolean includesOpening, LiveOrders orders, int account) {
         totals.clearProducts();
         grossCents = 0;
         for (int index = 0; index < group.getProductCount(); index++) {
             totals.getOrAddProduct(group.getProduct(index));
             loadProduct(index, entries, entriesAccount, includesOpening, orders, account);
         }
-        totals.findSpreads();
         maxCredit = 0;
         roundedCreditCount = 0;
-        for (int position = totals.getSpreadCount() - 1; position >= 0; position--) {
-            prependSpread(totals.getSpread(position));
-        }
     }
 
     /** Bounds what the opening orders add beyond their margin, after any fills of the closes. */
@@ -185,7 +191,7 @@ final class HedgeBounds {
                     longLots - shortLots - (includesOpening ? addOpeningLots(range, orders, account, contract) : 0);
             longDelta += Math.max(0, netLots) * terms.weights[contract];
             addPosition(range, orders, account, contract, netLots);
-            if (!includesOpening) {
+            if (!orders.losses().isEmpty(account)) {
                 addLosses(range, orders.losses(), account, contract);
             }
         }

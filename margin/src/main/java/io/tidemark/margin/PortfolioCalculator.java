@@ -93,6 +93,12 @@ public final class PortfolioCalculator {
         return totals.computeGrossMargin() - totals.computeRequirement();
     }
 
+    /** Returns the sum of the account's credits for spreads, in cents, or 0 if its gross margin overflows. */
+    long computeCredits(PositionStore positions, int account) {
+        loadTotals(positions, account);
+        return totals.computeGrossMargin() == Long.MAX_VALUE ? 0 : totals.computeCredits();
+    }
+
     /** Returns the margin of all of the account's lots without any offset, in cents, or {@code Long.MAX_VALUE}. */
     public long computeGrossMargin(PositionStore positions, int account) {
         long cents = 0;

@@ -166,6 +166,15 @@ final class ProductTotals {
         return addSaturated(scanCents - consumeSpreads(), calendarCents);
     }
 
+    /** Returns the credits that {@link #computeNetRequirement} subtracts. */
+    long computeCredits() {
+        for (int index = 0; index < productCount; index++) {
+            int offset = selectedOffsets[index];
+            remainingDeltas[index] = variants[offset + LONG_DELTA] - variants[offset + SHORT_DELTA];
+        }
+        return consumeSpreads();
+    }
+
     /** Forms spreads in priority order and returns their total credit in cents. */
     private long consumeSpreads() {
         long creditCents = 0;

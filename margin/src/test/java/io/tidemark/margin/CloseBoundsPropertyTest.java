@@ -166,7 +166,10 @@ class CloseBoundsPropertyTest {
             assertThat(trial.calculator.computeIncrease(trial.held, orders, ACCOUNT))
                     .as("seed %d", seed)
                     .isGreaterThanOrEqualTo(expected);
-            assertThat(trial.calculator.sumBounds(orders, ACCOUNT) + trial.calculator.computeSlack(trial.held, ACCOUNT))
+            assertThat(trial.calculator.computeIncreaseWithoutCredits(trial.held, orders, ACCOUNT))
+                    .as("without the credits of seed %d", seed)
+                    .isGreaterThanOrEqualTo(expected);
+            assertThat(trial.calculator.computeLinearIncrease(trial.held, orders, ACCOUNT))
                     .as("estimate of seed %d", seed)
                     .isGreaterThanOrEqualTo(expected);
         }

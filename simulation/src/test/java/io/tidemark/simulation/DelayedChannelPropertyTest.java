@@ -53,6 +53,10 @@ class DelayedChannelPropertyTest {
     private int monthCount;
     private int secondRatio;
     private boolean hasLosses;
+
+    /** Whether other products form a chain of spreads that is too steep for the estimates to follow any spread. */
+    private boolean hasSteepChain;
+
     private SimulatedRequest.NewOrder farClose;
 
     /** Each hedged account is short this many lots of the product with the large margin, which no order trades. */
@@ -83,6 +87,7 @@ class DelayedChannelPropertyTest {
         monthCount = seed % 4 == 3 || seed % 8 == 6 ? 6 : 2;
         secondRatio = seed % 3 == 2 ? 3 : 1;
         hasLosses = seed % 2 == 0;
+        hasSteepChain = seed % 16 == 6 || seed % 8 == 7;
         largeLots = seed % 3 == 1 ? LARGE_LOTS : 0;
         exchange = new SimulatedExchange(createExchange(), SimulationConfig.withSeed(seed));
         exchange.addCommitListener(new PromiseCheck(exchange));
@@ -301,6 +306,13 @@ class DelayedChannelPropertyTest {
                 .addSpread("P0", LARGE_RATIO, "LARGE", 1, "0." + CREDIT_PERCENT);
         for (int product = 1; product < PRODUCT_COUNT; product++) {
             builder.addSpread("P" + (product - 1), 1, "P" + product, secondRatio, "0." + CREDIT_PERCENT);
+        }
+        for (int link = 0; hasSteepChain && link < 6; link++) {
+            builder.addProduct("S" + link, "0.1", "0", 1, 1)
+                    .addContract("S" + link, "S" + link, 0, "10", "1", "100", "80", "120", "0", 1);
+            if (link > 0) {
+                builder.addSpread("S" + (link - 1), 1, "S" + link, 20, "0.5");
+            }
         }
         lots = new long[COUNTERPARTY][PRODUCT_COUNT * monthCount][2];
         for (int account = 0; account < COUNTERPARTY - 1; account++) {

@@ -63,7 +63,8 @@ final class CloseFunding {
                 && acceptance.amount()
                         <= calculator.computeBound(contract, lots)
                                 + calculator.computeSlack(held, account)
-                                + lossCents) {
+                                + MarginMath.multiplySaturated(
+                                        lots, calculator.computeExcessLoss(contract, isLong, sentPrice))) {
             return acceptance.amount();
         }
         boolean mayBeStep = lotLoss == 0 && (lots <= MAX_STEP_LOTS || increase <= MAX_STEP_LOTS * maxLotMargin);
