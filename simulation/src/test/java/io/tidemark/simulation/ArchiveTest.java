@@ -441,6 +441,32 @@ class ArchiveTest {
     }
 
     @Test
+    void auditDetectsFilesOfAnotherHistoryBehindTheRetainedLog() throws IOException {
+        startExchange(8 << 10);
+        trade(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 7, "100");
+        settleDay("100");
+        listShardNodes().forEach(this::waitUntilRebuilt);
+        String name = SegmentFile.formatName(0);
+        DiskFile otherFile = listShardNodes().get(0).getDisk().openReadOnlyFile(name);
+        ByteBuffer otherContent = ByteBuffer.allocate((int) otherFile.getSize());
+        otherFile.read(0, otherContent);
+        startExchange(8 << 10);
+        // The same position in two trades, so that the next day reconciles with either file.
+        trade(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 3, "100");
+        trade(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 4, "100");
+        settleDay("100");
+        tradeLots(700);
+        listShardNodes().forEach(this::waitUntilRebuilt);
+
+        for (SimulatedNode<StateMachine> node : listShardNodes()) {
+            node.getDisk().deleteFile(name);
+            node.getDisk().openFile(name).write(0, otherContent.rewind());
+        }
+
+        assertThatThrownBy(this::runAudit).hasMessageContaining("archive-0000000000 is intact on only 0 replicas");
+    }
+
+    @Test
     void auditReportsMissingFiles() throws IOException {
         startExchange(8 << 10);
         tradeLots(100);

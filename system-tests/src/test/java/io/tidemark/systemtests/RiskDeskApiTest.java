@@ -328,6 +328,21 @@ class RiskDeskApiTest {
     }
 
     @Test
+    void repetitionOfAnEarlierTokenCommandKeepsTheCurrentTokenInTheCredentials(@TempDir Path tokenDirectory)
+            throws Exception {
+        Object[] addition = {"desk", "add-member", "AGAIN", "--key=add", "--token-output", tokenDirectory.resolve("a")};
+        cluster.runCommand(addition).assertSuccess();
+        cluster.runCommand("desk", "replace-token", "AGAIN", "--token-output", tokenDirectory.resolve("b"))
+                .assertSuccess();
+
+        cluster.runCommand(addition).assertSuccess();
+
+        assertThat(cluster.getDirectory().readCredentials().getTokens(UserRole.MEMBER))
+                .containsEntry(
+                        "AGAIN", Files.readString(tokenDirectory.resolve("b")).strip());
+    }
+
+    @Test
     void alertRulesAndTheirManualUseOnlyExportedMetrics() throws Exception {
         try (MemberClient client = MemberClient.connect(cluster.createMemberConfig("FIRST"), event -> {})) {
             assertThat(client.placeOrder(createOrder("FIRST1", Side.BUY, 1, 1))

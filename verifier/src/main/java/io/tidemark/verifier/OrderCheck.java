@@ -112,7 +112,7 @@ final class OrderCheck {
         String type = event.getText("type");
         if (type.equals("accepted")) {
             acceptOrder(account, event, request);
-        } else if (type.equals("expired")) {
+        } else if (type.equals("expired") || (type.equals("filled") && event.hasText("reason", "expired"))) {
             findings.checkRule(
                     Promise.EXACTLY_ONCE,
                     event.getLong("quantity") == heldLots.getOrDefault(AcceptedOrder.getPosition(event, exchange), 0L),

@@ -91,6 +91,16 @@ class VerifierTest {
                 Promise.EXACTLY_ONCE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"expired", "filled"})
+    void expiryOfPartOfAPositionIsFoundUnderEitherType(String type) throws IOException {
+        script.buyLots("A1", 6);
+        String fields = "type=" + type + " reason=expired order_id=0 contract=X1 effect=close scheduled_us= price=100 ";
+        script.receiveRow(Map.of("account", "A1"), fields + "side=sell quantity=6");
+        assertPlantedViolation(
+                () -> script.receiveRow(Map.of("account", "B1"), fields + "side=buy quantity=5"), Promise.EXACTLY_ONCE);
+    }
+
     @Test
     void markOfAnUnknownContractHasNoEffect() throws IOException {
         script.sendRequest(Map.of(), "type=mark contract=NOTHING price=100");

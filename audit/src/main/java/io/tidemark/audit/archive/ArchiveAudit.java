@@ -79,9 +79,13 @@ public final class ArchiveAudit {
             int number, Map<String, Disk> disksByNode, Map<String, List<String>> problemsByNode) {
         ArchiveSegment segment = null;
         String reference = "the log";
+        // Behind the retained log, only the state's fingerprint shows a file of another history.
+        long fingerprint = replayedChecksums.containsKey(number)
+                ? ArchiveSegment.NO_FINGERPRINT
+                : ledger.getArchive().getFingerprint(number);
         List<String> damagedNodes = new ArrayList<>();
         for (Map.Entry<String, Disk> node : disksByNode.entrySet()) {
-            try (SegmentFile file = SegmentFile.open(node.getValue(), number)) {
+            try (SegmentFile file = SegmentFile.open(node.getValue(), number, fingerprint)) {
                 segment = file.readSegment();
                 long checksum = computeChecksum(segment);
                 Long expectedChecksum = replayedChecksums.putIfAbsent(number, checksum);

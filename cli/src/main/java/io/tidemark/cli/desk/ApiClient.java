@@ -57,6 +57,16 @@ public final class ApiClient {
         tlsSockets = tlsContext == null ? null : tlsContext.getSocketFactory();
     }
 
+    private ApiClient(ApiClient source, String token) {
+        nodes = source.nodes;
+        this.token = token;
+        tlsSockets = source.tlsSockets;
+    }
+
+    ApiClient withToken(String otherToken) {
+        return new ApiClient(this, otherToken);
+    }
+
     /** Acts as the cluster's first operator. It prefers the ledger's nodes, for which no order waits. */
     public static ApiClient create(ClusterDirectory cluster) {
         return new ApiClient(

@@ -72,11 +72,21 @@ abstract class TokenCommand extends ChangeCommand {
             }
             throw rejection;
         }
-        if (access.dataDirectory != null) {
+        if (access.dataDirectory != null && (!isRepetition || isInForce(client, token))) {
             recordToken(
                     access.dataDirectory.resolve(ClusterFiles.USER_CREDENTIALS_FILE),
                     new Principal(member, UserRole.MEMBER),
                     token);
+        }
+    }
+
+    /** A later command may have replaced the token of one that is repeated. */
+    private boolean isInForce(ApiClient client, String token) throws IOException {
+        try {
+            client.withToken(token).readJson(formatPath("members", member));
+            return true;
+        } catch (CommandFailedException refusal) {
+            return false;
         }
     }
 

@@ -103,7 +103,11 @@ public final class SegmentFile implements Closeable {
     }
 
     public static SegmentFile open(Disk disk, int number) throws IOException {
-        return open(disk, formatName(number), number, ArchiveSegment.NO_FINGERPRINT);
+        return open(disk, number, ArchiveSegment.NO_FINGERPRINT);
+    }
+
+    public static SegmentFile open(Disk disk, int number, long expectedFingerprint) throws IOException {
+        return open(disk, formatName(number), number, expectedFingerprint);
     }
 
     /**

@@ -38,6 +38,10 @@ public record HistoryRow(
     /** Equals the protocol's {@code NO_PRICE}. */
     public static final long ABSENT = Long.MIN_VALUE;
 
+    public HistoryRow {
+        type = type.resolveExpiry(reason);
+    }
+
     /** Returns the sent row of a tape row, or the received row of a response that is not an account event. */
     public static HistoryRow fromTape(
             Tape tape,

@@ -50,11 +50,16 @@ public enum HistoryType {
             case REJECTED -> REJECTED;
             case REPLACED -> REPLACED;
             case REPLACE_REJECTED -> REPLACE_REJECTED;
-            case FILLED -> reason == Reason.EXPIRED ? EXPIRED : FILLED;
+            case FILLED -> FILLED.resolveExpiry(reason);
             case CANCELLED -> CANCELLED;
             case CANCEL_REJECTED -> CANCEL_REJECTED;
             case NULL_VAL -> throw new IllegalArgumentException("eventType is absent");
         };
+    }
+
+    /** An expiry's event is a fill with that reason, and the replay of release 0.3.0 records it as one. */
+    HistoryType resolveExpiry(Reason reason) {
+        return this == FILLED && reason == Reason.EXPIRED ? EXPIRED : this;
     }
 
     public static HistoryType fromAction(Action action) {

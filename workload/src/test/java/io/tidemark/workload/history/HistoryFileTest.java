@@ -46,6 +46,14 @@ class HistoryFileTest {
     }
 
     @Test
+    void expiryThatAnEarlierReleaseRecordedAsAFillIsReadAsAnExpiry() throws IOException {
+        Path file = writeHistory("history.csv", LongStream.of(3));
+        Files.writeString(file, Files.readString(file).replace(",,ioc", ",expired,ioc"));
+
+        assertThat(readHistory(file)).extracting(HistoryRow::type).containsExactly(HistoryType.EXPIRED);
+    }
+
+    @Test
     void mergeInterleavesByTime() throws IOException {
         Path merged = directory.resolve("merged.csv");
 
