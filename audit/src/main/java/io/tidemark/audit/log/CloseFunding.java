@@ -8,6 +8,7 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Side;
 import org.agrona.collections.Int2IntCounterMap;
 
@@ -55,20 +56,31 @@ final class CloseFunding {
         long lots = acceptance.quantity();
         long increase = calculator.computeAddedIncrease(
                 held, noOrders, account, contract, isLong, /* isOpening= */ false, lots);
-        long lotLoss = calculator.computeExcessLoss(contract, isLong, sentPrice)
-                - calculator.computeUnfrozenLoss(held, noOrders, account, contract, isLong, lots, sentPrice);
+        long unfrozenLotLoss =
+                calculator.computeUnfrozenLoss(held, noOrders, account, contract, isLong, lots, sentPrice);
+        long lotLoss = calculator.computeExcessLoss(contract, isLong, sentPrice) - unfrozenLotLoss;
         long lossCents = MarginMath.multiplySaturated(lots, lotLoss);
-        if (CloseCalculator.isLargePortfolio(held, account)
-                && acceptance.amount() >= increase + lossCents
-                && acceptance.amount()
-                        <= calculator.computeBound(contract, lots)
-                                + calculator.computeSlack(held, account)
-                                + MarginMath.multiplySaturated(
-                                        lots, calculator.computeExcessLoss(contract, isLong, sentPrice))) {
-            return acceptance.amount();
+        if (CloseCalculator.isLargePortfolio(held, account) && acceptance.amount() >= increase + lossCents) {
+            // Under price protection, the estimate has the unfrozen loss of the order's own price, below two lot
+            // margins.
+            boolean isProtected = sentPrice != acceptance.price();
+            long minCents = computeEstimate(held, account, contract, lots, isProtected ? 0 : unfrozenLotLoss);
+            long maxCents = isProtected ? computeEstimate(held, account, contract, lots, 2 * maxLotMargin) : minCents;
+            if (acceptance.amount() >= minCents + lossCents && acceptance.amount() <= maxCents + lossCents) {
+                return acceptance.amount();
+            }
         }
         boolean mayBeStep = lotLoss == 0 && (lots <= MAX_STEP_LOTS || increase <= MAX_STEP_LOTS * maxLotMargin);
         return mayBeStep && acceptance.amount() == 0 ? 0 : increase + lossCents;
+    }
+
+    /** Returns the upper bound that the sole close of a large portfolio freezes between two searches. */
+    private long computeEstimate(PositionStore held, int account, int contract, long lots, long unfrozenLotLoss) {
+        return Math.min(
+                calculator.computeBound(contract, lots)
+                        + calculator.computeLinearIncrease(held, noOrders, account)
+                        + Math.min(MarginMath.multiplySaturated(lots, unfrozenLotLoss), Money.MAX_CENTS + 1),
+                calculator.computeMaxIncrease(held, noOrders, account));
     }
 
     /** Copies the gateway's marks of the account's contracts, and returns the largest of their lot margins. */
