@@ -98,7 +98,7 @@ final class OrderCheck {
     /** Returns whether an opening lot of {@code contract} may raise a requirement by more than its margin. */
     private boolean canUndoHedge(Contract contract) {
         ExchangeFiles.Product product = contract.product();
-        return product.calendarCharge() > 2 * contract.computeLotMargin(contract.settlementPrice()) / contract.weight()
+        return product.calendarCharge() > 0
                 || exchange.spreads.stream()
                         .anyMatch(spread -> spread.productA().equals(product)
                                 || spread.productB().equals(product));

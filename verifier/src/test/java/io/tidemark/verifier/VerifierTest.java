@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -389,6 +390,24 @@ class VerifierTest {
         String wrongMembers = members.replace("\"frozen\": \"20", "\"frozen\": \"20.01");
         assertThat(listViolations(verifier -> verifier.checkFigures(wrongMembers)))
                 .contains(Promise.DURABILITY);
+    }
+
+    /** The sell raises the scan from 5 to 15 by its own margin, and adds one calendar charge. */
+    @Test
+    void reserveOfAnOpeningOrderBetweenMonthsOfUnequalMarginsIsAccepted() throws IOException {
+        script.exchangeFiles.compute(
+                "contracts.csv",
+                (name, text) -> Objects.requireNonNull(text).replace("X1,X,0,1,1,100,", "X1,X,0,1,1,50,"));
+        script.exchangeFiles.put("positions.csv", "account,contract,long,short\nA1,X1,3,0\nA1,X2,0,2\n");
+        script.placeOrder("A1", 1, "contract=X2 side=sell");
+        String members = List.of(
+                        formatFigures("A", 100, 11, 7),
+                        formatFigures("B", 1_000, 0, 0),
+                        formatFigures("C", 1_000, 0, 0),
+                        formatFigures("P", 0, 0, 0))
+                .toString();
+
+        assertThat(listViolations(verifier -> verifier.checkFigures(members))).isEmpty();
     }
 
     private static String formatFigures(String member, int cash, int frozen, int requirement) {
