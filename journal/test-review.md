@@ -8,10 +8,11 @@ A model that wrote none of these changes read each diff. A planted bug is a temp
 | Check | What was lost | Now | Shown by |
 |---|---|---|---|
 | The audit's `TrackedOrder` | Any replace could turn a close into an opening order | With a history, only an order that was sent as `auto`. The logs' events do not show that, so the simulator still lacks this check | `HistoryCheckerTest`, which failed before |
-| The audit's `CloseFunding` | A large portfolio's close could freeze any amount up to the uncapped bound | The exact increase or the exact estimate. The old test's estimate had no cap, so it could not simply return | A gateway that ignores the cap, which the range allowed, fails `CloseEstimateAuditTest`. An audit of real processes with 9,665 closes passes |
+| The audit's `CloseFunding` | A large portfolio's close could freeze any amount up to the uncapped bound | The exact increase or the exact estimate, with a narrow range only under price protection. The old test's estimate had no cap, so it could not simply return | A gateway that ignores the cap, which the range allowed, fails `CloseEstimateAuditTest`. An audit of real processes with 9,504 closes passes |
 | The verifier's `frozen` | An opening order allowed a range in any account that had ever held both sides | Only while it holds both. The lower end was always exact | `VerifierTest`, which failed before |
 | `ProgressCheck`, held gains (4b53daf) | It skipped withdrawals even on the first day, when no gain can be held | Only after a settlement | 100 new seeds pass. No planted bug |
 | `incomplete-snapshot.patch`, `trust-own-record.patch` | They no longer applied | Updated | Caught at seed 4, and by `RaftExclusionTest` |
+| `replace-without-engine-lots.patch` | It no longer applied | Updated | It applies, and was not run |
 
 Two relaxations stay, because events do not show an opening order's part of the reserve (B80). `CloseFunding` skips a close whose account has such a part.
 The verifier accepts a range for a hedged account with a live opening order. That range was too narrow for months of unequal margins, where any calendar charge can need a reserve, and now covers them.
