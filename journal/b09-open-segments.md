@@ -26,4 +26,6 @@ Other resources that 68 replicas share:
 
 **Script.** The tester's script `replication/segments_exhaust_file_descriptors` passes.
 
+**Ruled out.** A tester suspected that `FileDescriptorBudget.getMaxConnectionCount` is unused. `MemoryBudget.createInputBudget` passes it to the `InputBudget`.
+
 **Cost.** One `open` and one `close` on the event loop for each segment that is read from its file. A node with a hard limit of 1,024 now starts with 13 replicas at most.

@@ -14,5 +14,13 @@ connected clients, which closed an idle Java client at its next order (B53).
 
 **Tests.** All three cases of `ClientEvictionTest`, and `MemberClientTest.firstRequestIsNotRepeatedAfterAnEviction`, fail without the fix.
 
-**Cost and limits.** One small log record when a trading session ends, and two new fields in a snapshot. A client whose very first request is lost in a failover closes if the group has evicted
-any client since its session opened. Clients of earlier releases ignore the count, so they can still repeat a first request if they stay disconnected while their member's newer sessions evict them.
+**Cost and limits.** One small log record when a trading session ends, and two new fields in a snapshot. [B162](b162-foreign-eviction-closes-client.md) narrows when a client closes.
+
+## Clients of earlier releases
+
+They ignore the count, and could still repeat a first request. But a client that reconnects resumes its events from before its eviction. So the gateway closes a session of an earlier schema version at its first request, if
+it has applied nothing of that id, and the resume position precedes both the member's latest eviction and the present. The client closes.
+`ClientEvictionTest.evictedClientOfAnEarlierReleaseCannotRepeatItsFirstRequest` fails without that. So does the tester's script `evicted_client_repeats_first_request`, adapted to the client of 0.3.0.
+
+**Cost and limits.** A new client of an earlier release looks the same if it starts from a resume point before that eviction. It closes at its first order, and must start again from its newer resume point.
+Evictions before the upgrade are not known. A binary client of an earlier schema that reconnects without its resume position, against the protocol's steps, is not protected.

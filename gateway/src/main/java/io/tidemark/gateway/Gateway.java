@@ -127,7 +127,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final GatewayReader reader;
     private final UnconfirmedRequests pendingRequests = new UnconfirmedRequests();
     private final GatewayCounters counters = new GatewayCounters();
-    private final RequestDeduplicator deduplicator = new RequestDeduplicator();
+    private final RequestDeduplicator deduplicator = new RequestDeduplicator(this::getEventPosition);
 
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
     private final OrderAdmittedDecoder admitted = new OrderAdmittedDecoder();
@@ -309,8 +309,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return fixAcceptor.hasSessions();
     }
 
-    public long getClientEvictionCount() {
-        return deduplicator.getEvictionCount();
+    /** Returns 0 unless a client of {@code member} was evicted at or after {@code eventPosition}. */
+    public long getClientEvictionCount(int member, long eventPosition) {
+        return deduplicator.hasEvictedSince(member, eventPosition) ? deduplicator.getEvictionCount() : 0;
     }
 
     /** Returns whether {@code clientId} is unused or belongs to {@code member}. */

@@ -12,6 +12,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
@@ -56,8 +58,22 @@ public final class RequestDeduplicator {
     private final Long2ObjectHashMap<Client> clients = new Long2ObjectHashMap<>();
 
     private final RecentResults results = new RecentResults();
+
+    /** The event position at the latest eviction of each member's clients. */
+    private final Map<Integer, Long> evictionPositionsByMember = new TreeMap<>();
+
+    private final LongSupplier eventPositionSource;
     private long useCount;
     private long evictionCount;
+
+    /** For a group without events. */
+    public RequestDeduplicator() {
+        this(() -> 0);
+    }
+
+    public RequestDeduplicator(LongSupplier eventPositionSource) {
+        this.eventPositionSource = eventPositionSource;
+    }
 
     /** Applies a well-formed batch, unless it leaves a gap in the request ids or has another member's client id. */
     public void applyBatch(DirectBuffer buffer, int offset, int length, RequestHandler handler) {
@@ -134,6 +150,11 @@ public final class RequestDeduplicator {
         return evictionCount;
     }
 
+    /** Returns whether a client of {@code member} was evicted at or after {@code eventPosition}. */
+    public boolean hasEvictedSince(int member, long eventPosition) {
+        return evictionPositionsByMember.getOrDefault(member, Long.MIN_VALUE) >= eventPosition;
+    }
+
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(useCount);
         output.writeLong(evictionCount);
@@ -145,6 +166,10 @@ public final class RequestDeduplicator {
             output.writeBoolean(client.hasSession);
         });
         results.writeSnapshot(output);
+        Snapshots.writeEach(output, evictionPositionsByMember.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
+        });
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -157,6 +182,7 @@ public final class RequestDeduplicator {
         });
         if (Snapshots.getVersion(input) >= 4) {
             results.readSnapshot(input);
+            Snapshots.readEach(input, () -> evictionPositionsByMember.put(input.readInt(), input.readLong()));
         }
     }
 
@@ -186,6 +212,7 @@ public final class RequestDeduplicator {
                         .collect(Collectors.groupingBy(
                                 client -> client.member, LinkedHashMap::new, Collectors.toList()));
         List<Client> largest = Collections.max(clientsByMember.values(), Comparator.comparingInt(List::size));
+        evictionPositionsByMember.put(largest.get(0).member, eventPositionSource.getAsLong());
         largest.subList(0, (largest.size() + 1) / 2).forEach(idle -> clients.remove(KeyedHash.mixValue(idle.clientId)));
     }
 

@@ -2,6 +2,7 @@ package io.tidemark.server.session;
 
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.events.EventStream;
 import io.tidemark.server.events.PreviousEventSink;
@@ -15,6 +16,10 @@ final class GatewaySession implements Session {
     private final BatchIntake intake;
     private final AcceptLatencyRecorder latencyRecorder;
     private final EventStream.Subscription events;
+
+    /** Whether the client cannot check {@code evictionCount} itself, and may have missed the response to its first request. */
+    private final boolean mayRepeatEvictedRequest;
+
     private final LongPredicate hasSentEvents;
 
     GatewaySession(GatewayService service, Client client) {
@@ -38,11 +43,13 @@ final class GatewaySession implements Session {
                                 client.output(), client.options().schemaVersion()),
                         latencyRecorder);
         hasSentEvents = events::hasSentEvents;
-        client.output()
-                .sendSessionOpened(
-                        intake.getFirstUnsubmittedId(),
-                        position,
-                        service.getGateway().getClientEvictionCount());
+        long evictionCount =
+                service.getGateway().getClientEvictionCount(client.identity().primaryMember(), resumePosition);
+        mayRepeatEvictedRequest = client.options().schemaVersion() < SessionOpenedDecoder.evictionCountSinceVersion()
+                && evictionCount > 0
+                && position < service.getEventPosition()
+                && intake.getFirstUnsubmittedId() == clientId;
+        client.output().sendSessionOpened(intake.getFirstUnsubmittedId(), position, evictionCount);
         if (cancelsOnDisconnect()) {
             service.reportConnected(clientId, client.identity().primaryMember());
         } else if (canTrade()) {
@@ -57,6 +64,10 @@ final class GatewaySession implements Session {
         client.identity().requireRole(UserRole.MEMBER, "a request to a gateway");
         if (client.options().isDropCopy()) {
             throw new ProtocolViolationException(ErrorCode.NOT_AUTHORIZED, "a drop-copy session may send no request");
+        }
+        if (mayRepeatEvictedRequest) {
+            throw ProtocolViolationException.createUnexpected(
+                    "the group may have evicted this clientId after applying its first requests; use a new one with a later resumePosition");
         }
         if (events.isLagging()) {
             return false;

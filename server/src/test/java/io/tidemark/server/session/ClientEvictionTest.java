@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.MessageHeaderEncoder;
+import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,13 +17,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Short sessions of one member fill its gateway's table of clients. */
 class ClientEvictionTest {
     private static final int CONNECTION_COUNT = 50;
+    private static final long NEW_CLIENT_ID = 1L << 50;
 
     private SimulatedServers servers;
     private TestClient idleClient;
@@ -60,8 +68,64 @@ class ClientEvictionTest {
         assertThat(opened.evictionCount()).isOne();
     }
 
+    @Test
+    void evictionOfAnotherMemberIsNotReported() {
+        fillClientTable("BETA");
+
+        assertThat(reopenIdleSession().evictionCount()).isZero();
+    }
+
+    @Test
+    void evictionThatPrecedesTheResumePositionIsNotReported() {
+        fillClientTable();
+        idleClient.sendOrders(ALPHA_ACCOUNT, 1);
+        idleClient.awaitEvents(2);
+
+        TestClient connection = openSession(NEW_CLIENT_ID, idleClient.nextPosition, OpenSessionDecoder.SCHEMA_VERSION);
+
+        assertThat(connection.awaitFrame(new SessionOpenedDecoder()).evictionCount())
+                .isZero();
+    }
+
+    /** Such a client has missed its first response, and does not know {@code evictionCount}. */
+    @Test
+    void evictedClientOfAnEarlierReleaseCannotRepeatItsFirstRequest() {
+        idleClient.connection.onDisconnected();
+        fillClientTable();
+
+        TestClient connection = openSession(idleClient.clientId, /* resumePosition= */ 0, /* schemaVersion= */ 3);
+        connection.send(TestFrames.encodeBatch(
+                idleClient.clientId, idleClient.clientId, TestFrames.encodeOrder(ALPHA_ACCOUNT, 1)));
+
+        connection.assertClosedWith(ErrorCode.UNEXPECTED_MESSAGE, "may have evicted");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {SessionProtocol.LATEST_POSITION, 1})
+    void newClientOfAnEarlierReleaseTradesAfterAnEviction(long resumePosition) {
+        fillClientTable();
+
+        TestClient connection = openSession(NEW_CLIENT_ID, resumePosition, /* schemaVersion= */ 3);
+        connection.nextPosition = 1;
+        connection.send(TestFrames.encodeBatch(NEW_CLIENT_ID, NEW_CLIENT_ID, TestFrames.encodeOrder(ALPHA_ACCOUNT, 2)));
+
+        assertThat(connection.awaitEvents(1).get(0).type()).isEqualTo(EventType.ACCEPTED);
+    }
+
+    private TestClient openSession(long clientId, long resumePosition, int schemaVersion) {
+        byte[] frame = TestFrames.encodeOpenSession(clientId, session -> session.resumePosition(resumePosition));
+        new MessageHeaderEncoder().wrap(new UnsafeBuffer(frame), 0).version(schemaVersion);
+        TestClient connection = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA");
+        connection.send(frame);
+        return connection;
+    }
+
     private void fillClientTable() {
-        List<TestClient> connections = Stream.generate(() -> servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA"))
+        fillClientTable("ALPHA");
+    }
+
+    private void fillClientTable(String member) {
+        List<TestClient> connections = Stream.generate(() -> servers.logOn(servers.awaitLeader(GATEWAY), member))
                 .limit(CONNECTION_COUNT)
                 .toList();
         for (long clientId = 1; clientId <= RequestDeduplicator.MAX_CLIENT_COUNT; clientId++) {
