@@ -11,6 +11,7 @@ import io.tidemark.margin.settings.EarlyMessages;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
@@ -46,6 +47,8 @@ final class Contracts {
         createCalculators();
         for (int contract = 0; contract < previousCount; contract++) {
             setMark(contract, previous.getMark(contract));
+            boolean isLower = portfolio.getLotMargin(contract) < previous.getLotMargin(contract);
+            portfolio.setPeakLotMargin(contract, isLower ? 0 : previous.getPeakLotMargin(contract));
         }
         earlyMarks.releaseMessages(contractCount, this::onMark);
     }
@@ -165,6 +168,7 @@ final class Contracts {
     void writeSnapshot(DataOutput output) throws IOException {
         for (int contract = 0; contract < contractCount; contract++) {
             output.writeLong(getMark(contract));
+            output.writeLong(portfolio.getPeakLotMargin(contract));
         }
         earlyMarks.writeSnapshot(output);
     }
@@ -174,6 +178,7 @@ final class Contracts {
         applySettings();
         for (int contract = 0; contract < contractCount; contract++) {
             setMark(contract, input.readLong());
+            portfolio.setPeakLotMargin(contract, Snapshots.getVersion(input) >= 4 ? input.readLong() : 0);
         }
         earlyMarks.readSnapshot(input);
     }

@@ -12,6 +12,7 @@ public final class PortfolioCalculator {
     // By contract.
     private final long[] marks;
     private final long[] lotMargins;
+    private final long[] peakLotMargins;
     private final long[] lotValues;
 
     private long marginVersion;
@@ -23,6 +24,7 @@ public final class PortfolioCalculator {
         totals = new ProductTotals(terms, /* variantCount= */ 1);
         marks = new long[referenceData.getContractCount()];
         lotMargins = new long[marks.length];
+        peakLotMargins = new long[marks.length];
         lotValues = new long[marks.length];
         resetMarks();
     }
@@ -40,6 +42,7 @@ public final class PortfolioCalculator {
         long lotMargin = referenceData.computeLotMargin(contract, price);
         marginVersion += lotMargin == lotMargins[contract] ? 0 : 1;
         lotMargins[contract] = lotMargin;
+        peakLotMargins[contract] = Math.max(peakLotMargins[contract], lotMargin);
         lotValues[contract] = referenceData.computeLotValue(contract, price);
     }
 
@@ -50,6 +53,16 @@ public final class PortfolioCalculator {
     /** Returns the margin of one lot at the mark, in cents. */
     public long getLotMargin(int contract) {
         return lotMargins[contract];
+    }
+
+    /** Returns the highest {@link #getLotMargin} since the latest {@link #setPeakLotMargin}. */
+    public long getPeakLotMargin(int contract) {
+        return peakLotMargins[contract];
+    }
+
+    /** Sets the peak to {@code cents}, or to the current lot margin if that is higher. */
+    public void setPeakLotMargin(int contract, long cents) {
+        peakLotMargins[contract] = Math.max(cents, lotMargins[contract]);
     }
 
     /** Returns a number that changes with every lot margin. */

@@ -63,12 +63,12 @@ public final class UnfrozenLosses {
         return cents;
     }
 
-    /** Returns the sum of what each lot's loss exceeds its margin by, as after a lower margin rate. */
+    /** Returns the sum of what each lot's loss exceeds its peak margin by. Lower terms reset the peak, and a lower mark does not. */
     public long sumLossesBeyondMargin(int account, PortfolioCalculator portfolio) {
         long[] row = getRow(account);
         long cents = 0;
         for (int offset = 1; offset < getEnd(row); offset += ENTRY_LENGTH) {
-            long lotMargin = portfolio.getLotMargin((int) (row[offset] >> 1));
+            long lotMargin = portfolio.getPeakLotMargin((int) (row[offset] >> 1));
             cents = addProduct(cents, row[offset + LOTS], Math.max(0, row[offset + LOT_LOSS] - lotMargin));
         }
         return cents;

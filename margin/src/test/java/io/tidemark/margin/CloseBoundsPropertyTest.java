@@ -42,6 +42,7 @@ class CloseBoundsPropertyTest {
             for (int contract = 0; contract < data.getContractCount(); contract++) {
                 long price = data.getContract(contract).settlementPrice();
                 portfolio.setMark(contract, price + price / 100 * random.nextInt(-markRange, markRange + 1));
+                portfolio.setPeakLotMargin(contract, 0);
             }
         }
 

@@ -105,12 +105,14 @@ class CloseCalculatorTest {
     }
 
     @Test
-    void lossBeyondTheLotMarginCountsWithoutAHedge() {
+    void lossBeyondThePeakLotMarginCountsWithoutAHedge() {
         held.addLots(0, 0, LONG, 10);
         addClose(0, LONG, 10);
         orders.losses().addLots(0, 0, LONG, 90_00, 10);
 
         portfolio.setMark(0, Prices.parse("80"));
+        assertThat(calculator.computeIncrease(held, orders, 0)).isZero();
+        portfolio.setPeakLotMargin(0, 0);
 
         assertThat(calculator.computeIncrease(held, orders, 0)).isEqualTo(100_00);
     }

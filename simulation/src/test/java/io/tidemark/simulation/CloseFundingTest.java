@@ -217,6 +217,19 @@ class CloseFundingTest {
         }
 
         @Test
+        void lowerMarkAddsNothingToTheReserveOfAFarClose() {
+            exchange.enableSnapshotChecks();
+            var close = createClose(X1, Side.SELL, 50, "90");
+            assertSucceeds(close, createWithdrawal("5000"), createMark("80"));
+
+            assertSucceeds(
+                    createCommand(new Command.SetMarginRate("Q", 500)), createCounterOrder(X1, Side.BUY, 1, "90"));
+            runForMs(1_000);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 50", "filled 1");
+        }
+
+        @Test
         void lowerMarginRateFreesNothingThatSecuresALoss() {
             assertSucceeds(createClose(X1, Side.SELL, 50, "90"));
 
