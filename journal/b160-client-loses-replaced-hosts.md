@@ -11,4 +11,6 @@ a whole group is. Without any connection it asks the seeds. Only a change of an 
 
 **Tests.** `MemberClientTest.movedFollowersAreFoundWhileTheLeaderRunsAndServeOtherGroupsToo` timed out without the fix. `OperatorClientTest.groupWhoseNodesHaveAllMovedIsFoundThroughASeed` covers the seeds.
 
+**Script.** It passes.
+
 **Cost.** While a replica is down, each client requests a directory without accounts every 5 s. A client that has no connection while all of its seeds move still needs new seeds, or host names.

@@ -10,4 +10,6 @@
 
 **Test.** `MemberClientTest.ordersThatFillTheSubmissionQueueLeaveRoomForCancelAtEngines` fails without the fix.
 
+**Script.** It passes.
+
 **Cost.** The queue can hold three times as many submissions.

@@ -11,6 +11,8 @@ has received later events was connected after the eviction. It has then either h
 
 **Tests.** `ClientEvictionTest.evictionOfAnotherMemberIsNotReported` and `evictionThatPrecedesTheResumePositionIsNotReported` fail without the fix.
 
+**Script.** It passes.
+
 **Cost.** 12 bytes in a snapshot for each member with an eviction. A client still closes if its first request is unanswered, and its own member lost clients after the last event position that it received.
 
 **Rejected.** Reporting 0 for an id that the group knows. Cancel on disconnect registers an evicted id again, so a second lost connection would hide the eviction.
