@@ -14,9 +14,9 @@ before a pass (`MissedMarks`). At a member's next revaluation, the unconfirmed g
 | Skip no shard | The channel fills, and the engine then cancels orders |
 | Send each large move in order with the fills | Misses a close on another engine, and a slow fall |
 | Count only the lots that are still held | A member closes after the reversal, and withdraws |
-| **The range, with held and closed lots** | Bounded, and exact for a member that holds one contract |
+| **The range, with held and closed lots** | Bounded. B220, B225 and B226 are its gaps |
 
-**Tests.** The five last cases of `UnconfirmedGainsTest`. The script passes in its three variants.
+**Tests.** The cases of `UnconfirmedGainsTest` with a skipped shard or a backlog. The script passes in its three variants.
 
 **Cost.** After such an outage, both legs of a spread and each round trip count from the worst mark, until an operator's mark or the settlement. A shard looks up the member's net position for each fill,
 and sums the fills that reduce it.

@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
  * gateway asks after an outage, during which those engines may have skipped this one.
  */
 final class MarkSync {
-    /** After this delay, the shards are asked for the trades of an engine that may have stopped. */
-    private static final long RELAY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(300);
+    /** After this delay, the shards are asked for the trades of an engine that may have stopped. Orders wait for 250 ms. */
+    private static final long RELAY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** An engine that reaches neither that engine nor a shard responds with the marks that it has. */
     private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1_500);

@@ -119,10 +119,11 @@ final class UnconfirmedGains {
                             target.getLotValue(contract) - member.valuation.getLotValue(contract));
         }
         for (ProductGain entry : gains) {
-            if (!marks.missed.isEmpty()) {
-                applyMissedMarks(entry, member, target, positions, marks);
-            }
-            if (isConfirmed(entry, member.index, target, positions, marks)) {
+            boolean hasMissedMarks =
+                    !marks.missed.isEmpty() && applyMissedMarks(entry, member, target, positions, marks);
+            // An anchor that the shard has missed arrives behind later fills, for which it does not vouch.
+            boolean mayPrecedeFills = hasMissedMarks && !entry.filledContracts.isEmpty();
+            if (!mayPrecedeFills && isConfirmed(entry, member.index, target, positions, marks)) {
                 restartFromAnchors(entry, member.index, target, positions, marks);
             } else if (marks.getLatestAnchorVersion(entry.product) <= target.version) {
                 // An anchor confirms when it arrives or never, since it vouches for no later fill.
@@ -165,15 +166,17 @@ final class UnconfirmedGains {
         });
     }
 
-    /** The order of fills and missed marks is unknown. So each lot that the member holds or has just closed gains from its worst missed mark. */
-    private static void applyMissedMarks(
+    /** The order of fills and missed marks is unknown. So each lot that the member holds or has just closed gains from its worst missed mark. Returns whether there was one. */
+    private static boolean applyMissedMarks(
             ProductGain entry, LedgerMember member, Valuation target, PositionStore positions, Marks marks) {
         var missedGain = new WideSum();
+        boolean hasRange = false;
         for (int contract : marks.getContracts(entry.product)) {
             MissedMarks.Range range = marks.missed.findRange(contract);
             if (range == null || range.version() <= member.valuation.version || range.version() > target.version) {
                 continue;
             }
+            hasRange = true;
             long netLots = getNetLots(positions, member.index, contract);
             for (boolean isLong : new boolean[] {true, false}) {
                 long worstValue = marks.computeLotValue(contract, isLong ? range.lowest() : range.highest());
@@ -190,6 +193,7 @@ final class UnconfirmedGains {
         if (toCents(missedGain) > Math.max(0, toCents(entry.gain))) {
             entry.gain.copyFrom(missedGain);
         }
+        return hasRange;
     }
 
     private static int getExitKey(int contract, boolean isLong) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
 class MarkStabilityTest {
@@ -45,6 +46,35 @@ class MarkStabilityTest {
         }
         market.openLots("NEXT", 500, "97");
         market.assertMarks("102", "97", "102");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B221: an operator's mark of the lead erases its basis",
+            withExceptions = AssertionError.class)
+    void fallOfAMarkedLeadWithABasisRaisesNoMark() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 1_100, "108");
+        market.completeCommand(createMark("NEXT", "108"));
+
+        market.openLots("NEXT", 500, "107");
+
+        market.assertMarks("99", "107", "99");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B224: a basis is missed if the new lead's earlier trade has left its window",
+            withExceptions = AssertionError.class)
+    void rollKeepsABasisAfterManyLotsOfTheNextLead() {
+        market.closeLots("NEXT", 2_000, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "108");
+
+        market.openLots("NEXT", 1_000, "108");
+
+        market.assertMarks("100", "108", "100");
     }
 
     @Test

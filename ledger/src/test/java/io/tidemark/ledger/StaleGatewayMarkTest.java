@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT falls to 80 during a partition. M cannot fund 100 lots of BACK at 100 and their loss against that mark. */
 class StaleGatewayMarkTest {
@@ -122,6 +123,28 @@ class StaleGatewayMarkTest {
         cluster.pauseFor(CORRECTION_CYCLE);
 
         assertThat(buyBack()).isEqualTo("accepted");
+    }
+
+    @Test
+    void ordersWaitForTheMarksAfterAnOutageOfTheGatewayWhileAnotherEngineIsStopped() {
+        cluster.isolateGroup(leadEngine);
+        cluster.pauseFor(CORRECTION_CYCLE);
+
+        assertThat(buyBack()).isEqualTo("accepted");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B222: an engine does not fetch the last trades of a peer that has stopped",
+            withExceptions = AssertionError.class)
+    void engineGetsTheLastTradesOfAPeerThatHasStopped() {
+        partitionGroups(leadEngine, backEngine);
+        market.openLots("FRONT", 500, "80");
+        cluster.isolateGroup(leadEngine);
+
+        cluster.runFor(CORRECTION_CYCLE.multipliedBy(2));
+
+        assertThat(cluster.getGateway(GATEWAY).getView().getMark(2)).isEqualTo(Prices.parse("80"));
     }
 
     private long sendBuy() {

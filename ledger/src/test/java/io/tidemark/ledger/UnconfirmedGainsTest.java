@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
 class UnconfirmedGainsTest {
@@ -188,16 +189,60 @@ class UnconfirmedGainsTest {
     @Test
     void fallAndReversalInOneBacklogStayUnconfirmed() {
         market.openLots("FRONT", 1_000, "100");
+
+        reverseFallInOneBacklog();
+
+        assertWithheld("200");
+    }
+
+    @Test
+    void markThatASkippedShardMissedConfirmsNoLaterClose() {
+        buyLots("FRONT", 9, "100");
+        skipShards();
+        market.exchange.executeCommand(MarkFixture.createProductMark("FRONT", "90"));
+        market.executeTrade("L", "M", "FRONT", Effect.CLOSE, 10, "100");
+
+        market.healChannels();
+
+        assertWithheld("1000");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B225: the gain from a missed low replaces a fill's gain instead of adding to it",
+            withExceptions = AssertionError.class)
+    void missedFallAddsToTheGainOfALaterFill() {
+        market.openLots("FRONT", 1_000, "100");
+        skipShards();
+        reverseFall("FRONT");
+        buyLots("FRONT", 1, "80");
+
+        market.healChannels();
+
+        assertWithheld("400");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B226: a reversal between two passes counts both legs of a spread from their worst marks",
+            withExceptions = AssertionError.class)
+    void reversalBetweenTwoPassesWithholdsNothingFromASpread() {
+        market.executeTrade("L", "M", "BACK", Effect.OPEN, 2, "100");
+        market.openLots("FRONT", 1_000, "100");
+
+        reverseFallInOneBacklog();
+
+        assertWithheld("0");
+    }
+
+    private void reverseFallInOneBacklog() {
         cutFeeds();
         for (String price : List.of("90", "100")) {
             market.exchange.sendOrder("L", "FRONT", Side.SELL, Effect.OPEN, 1_000, price);
             market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 1_000, price);
             market.cluster.runFor(Duration.ofMillis(200));
         }
-
         market.healChannels();
-
-        assertWithheld("200");
     }
 
     /** Cuts the channels from FRONT's engine to the shards until that engine finds them unresponsive. */
