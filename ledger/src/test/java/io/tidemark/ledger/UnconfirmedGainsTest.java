@@ -219,7 +219,8 @@ class UnconfirmedGainsTest {
 
         market.healChannels();
 
-        assertWithheld("400");
+        // The profit is 400 above its lowest point, and recorded equity omits the 200 that exceed the cash.
+        assertWithheld("200");
     }
 
     @Test
