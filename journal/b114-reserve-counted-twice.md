@@ -14,6 +14,6 @@ Subtracting every negative excess, as first proposed, would hide real shortfalls
 
 **Script.** The tester's `filled_reserve_causes_shortfall` passes.
 
-**Limits.** A secured loss below a tenth of an opening fill's margin still counts twice, and so do the fills of an account whose missing fills span a fence. An unfunded step that the gateway lacks starts its shortfall only when the gateway has it.
+**Limits.** A secured loss below a tenth of an opening fill's margin still counts twice, and so do the fills of an account whose missing fills span a fence. `smallSecuredLossOfAFillThatTheGatewayLacksCausesNoShortfall` shows the first, and is expected to fail; the second has no test. An unfunded step that the gateway lacks starts its shortfall only when the gateway has it.
 
 **Cost.** Eight bytes in each report of a fill, and one acknowledgement for each fill with a secured loss.

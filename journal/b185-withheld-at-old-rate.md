@@ -9,12 +9,12 @@
 **Fix.**
 
 - Each revaluation of a member recomputes the amount, which now includes what the engine has added to a freeze.
-- Once the gateway has reported the engine as unresponsive, or a margin rate has changed, the missing lots count at their current margin, and the shard recalls slices to cover the amount.
+- The missing lots count at their current margin (at first only on suspect engines, which left [B212](b212-old-freeze-hides-hedge.md)). Once the gateway has reported the engine as unresponsive, or a margin rate has changed, the shard recalls slices to cover the amount.
 - If the member lacks it, the shard suspends the account's closes (`CloseSuspensions`). The gateway rejects new ones and cancels the live ones, until a deposit or the fills arrive.
 
 **Tests.** In `CloseFundingTest`: `higherMarginRateRaisesWhatIsWithheldForAHedge`, `lotsThatTheGatewayLacksCountAtTheCurrentMarginRate`, `topUpOfAFillThatTheGatewayLacksIsWithheld`,
 `higherMarginRateStopsClosesBeforeTheGatewayNoticesThePartition` and `closesOfAHedgeStopWhileItsMarginCannotBeWithheld`.
 
-**Limits.** For marks, the last two steps start 1 to 2 s after the partition does, which is the time in which a price move binds. A command completes without waiting for the cancels. Opening orders are not suspended, and a close on the unreachable engine can trade until its cancel arrives.
+**Limits.** For marks, the recalls and the suspension start 1 to 2 s after the partition does, which is the time in which a price move binds. `higherMarkStopsClosesBeforeTheGatewayNoticesThePartition` shows that, and is expected to fail. We did not treat each mark like a rate, because that would refuse funded requests without a fault. A command completes without waiting for the cancels. Opening orders are not suspended, and a close on the unreachable engine can trade until its cancel arrives.
 
 **Cost.** The amount is an upper bound, up to the account's gross margin. So a close that the member could fund can be refused or cancelled, if its funds are short during such a partition.

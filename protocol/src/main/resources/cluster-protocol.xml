@@ -150,6 +150,12 @@
     <field name="spreadCount" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- Gateway to every shard: it funds closes by the margin rates and minimum margins of this change. From shard 0, it
+       holds for all gateways, as a SpreadCount does. -->
+  <sbe:message name="MarginTermsAck" id="324" sinceVersion="4">
+    <field name="changeNumber" id="1" type="int64"/>
+  </sbe:message>
+
   <!-- Shard to gateway: while suspended, the account takes no close, and its live ones are cancelled. -->
   <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
     <field name="account" id="1" type="int32"/>
@@ -294,6 +300,7 @@
   <sbe:message name="ReferenceChange" id="143">
     <field name="updateCount" id="1" type="int32"/>
     <field name="limitVersion" id="3" type="int32" sinceVersion="4" description="Numbers the day's changes of price limits, from 1"/>
+    <field name="changeNumber" id="4" type="int64" sinceVersion="4" description="As in the ChangeEnd that follows"/>
     <data name="updates" id="2" type="Bytes" description="Each ReferenceUpdate in its binary form"/>
   </sbe:message>
 

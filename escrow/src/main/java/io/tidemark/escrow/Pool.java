@@ -35,7 +35,7 @@ public final class Pool {
     /** What is neither granted nor withdrawn until the shard and a gateway have the same fills. It causes no sweep. */
     long withheld;
 
-    /** The part of {@link #withheld} for fills that a gateway cannot get, and for spreads that it lacks. It counts as frozen. */
+    /** The part of {@link #withheld} for fills that a gateway cannot get, and for margin terms that it lacks. It counts as frozen. */
     long blocked;
 
     /** The largest recent claim of all holders. It decays with each request. */

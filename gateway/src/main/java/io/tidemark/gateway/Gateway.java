@@ -73,6 +73,7 @@ import io.tidemark.replication.entry.InputCursor;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -642,14 +643,18 @@ public final class Gateway implements StateMachine, CommandForwarder {
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
                 int spreadCount = getReferenceData().getSpreads().size();
-                boolean changesMargin =
-                        settings.applyReferenceChange(buffer, offset).stream().anyMatch(Gateway::changesMargin);
+                List<ReferenceUpdate> updates = settings.applyReferenceChange(buffer, offset);
                 contracts.applySettings();
                 accounts.applySettings();
                 if (getReferenceData().getSpreads().size() > spreadCount) {
                     ExchangeSettings.announceSpreadCount(getReferenceData(), layout, writer);
                 }
-                if (changesMargin) {
+                // Precedes the claims of the review, which may need the margin that the shards withhold until then.
+                if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
+                    ExchangeSettings.acknowledgeMarginTerms(
+                            ExchangeSettings.decodeChangeNumber(buffer, offset), layout, writer);
+                }
+                if (updates.stream().anyMatch(Gateway::changesMargin)) {
                     reserveReviews.reviewAccounts(accounts.getAccounts());
                 }
             }
@@ -684,9 +689,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     }
 
     private static boolean changesMargin(ReferenceUpdate update) {
-        return update instanceof ReferenceUpdate.AddSpread
-                || update instanceof ReferenceUpdate.SetMarginRate
-                || update instanceof ReferenceUpdate.SetMinMargin;
+        return update instanceof ReferenceUpdate.AddSpread || update.setsMarginTerms();
     }
 
     /** No request that was sent with the old token may pass later, since the change may be reported as complete. */

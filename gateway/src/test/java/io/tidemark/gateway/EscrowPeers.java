@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LossReturnDecoder;
+import io.tidemark.protocol.wire.MarginTermsAckDecoder;
 import io.tidemark.protocol.wire.ReserveGrantEncoder;
 import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
@@ -165,6 +166,7 @@ final class EscrowPeers {
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
                 && templateId != LossReturnDecoder.TEMPLATE_ID
                 && templateId != SpreadCountDecoder.TEMPLATE_ID
+                && templateId != MarginTermsAckDecoder.TEMPLATE_ID
                 && templateId != EngineStatusDecoder.TEMPLATE_ID
                 && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {
             Lender lender = lenders.get(envelope.destination());

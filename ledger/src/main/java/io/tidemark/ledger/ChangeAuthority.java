@@ -136,7 +136,10 @@ final class ChangeAuthority {
             if (rollout.isComplete(shard.layout, leases)) {
                 changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
                 rollouts.remove();
-                // A lost gateway has the spreads in its channel, but cannot announce them.
+                // A lost gateway has the terms and the spreads in its channel, but cannot announce them.
+                if (rollout.subjects.setsMarginTerms()) {
+                    ExchangeSettings.acknowledgeMarginTerms(rollout.changeNumber, shard.layout, shard.writer);
+                }
                 if (rollout.plan.kind() == ChangePlan.Kind.REFERENCE
                         && streamRollouts(ChangePlan.Kind.REFERENCE).findAny().isEmpty()) {
                     ExchangeSettings.announceSpreadCount(shard.getReferenceData(), shard.layout, shard.writer);
@@ -251,6 +254,7 @@ final class ChangeAuthority {
     private void startRollout(String key, ChangePlan plan) {
         Rollout rollout = new Rollout(++changeCount, key, plan, shard.getReferenceData());
         rolloutsByNumber.put(rollout.changeNumber, rollout);
+        plan.messages().forEach(message -> ExchangeSettings.setChangeNumber(message, rollout.changeNumber));
         rollout.advanceStages(shard, 1);
         plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));
         if (plan.stages().get(0).get(shard.layout.getShardGroup(shard.index))) {

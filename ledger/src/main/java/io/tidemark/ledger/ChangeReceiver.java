@@ -1,6 +1,7 @@
 package io.tidemark.ledger;
 
 import io.tidemark.margin.Anchor;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
@@ -67,7 +68,12 @@ final class ChangeReceiver {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case ReferenceChangeDecoder.TEMPLATE_ID -> {
+                ReferenceData previousData = shard.getReferenceData();
                 List<ReferenceUpdate> updates = shard.settings.applyReferenceChange(buffer, offset);
+                if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
+                    gatewayPositions.onMarginTermsChange(
+                            ExchangeSettings.decodeChangeNumber(buffer, offset), previousData);
+                }
                 if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
                     corrector.onListing(settlement.getTradingDay() - 1);
                 }
@@ -137,9 +143,8 @@ final class ChangeReceiver {
     }
 
     private void onReferenceUpdate(ReferenceUpdate update, int limitVersion) {
-        if (update instanceof ReferenceUpdate.SetMarginRate || update instanceof ReferenceUpdate.SetMinMargin) {
+        if (update.setsMarginTerms()) {
             corrector.onMarginRateChange();
-            gatewayPositions.onMarginRateChange();
         } else if (update instanceof ReferenceUpdate.SetPriceLimits priceLimits) {
             int contract = shard.getReferenceData().requireContract(priceLimits.contract());
             marks.onPriceLimits(contract, priceLimits.lowerLimit(), priceLimits.upperLimit(), limitVersion);

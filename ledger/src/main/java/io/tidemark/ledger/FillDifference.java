@@ -36,7 +36,7 @@ final class FillDifference {
 
     long withheldCents;
 
-    /** Equals {@link #withheldCents} while the gateway cannot reach one of {@link #reportingEngines}, and otherwise the credit of spreads that it lacks. */
+    /** Equals {@link #withheldCents} while the gateway cannot reach one of {@link #reportingEngines}, and otherwise what the terms that it lacks have freed. */
     long blockedCents;
 
     boolean isDirty;

@@ -23,12 +23,13 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Follows how the positions that each gateway has acknowledged differ from the shard's. A fill reaches the two on different channels,
  * and a gateway funds closes on the assumption that the requirement of <em>its</em> positions is collected. So the pool withholds what
- * that requirement exceeds the shard's by. The same holds for a spread that the gateway has not applied yet.
+ * that requirement exceeds the shard's by. The same holds for a spread or a lower margin that the gateway has not applied yet.
  */
 final class GatewayPositions {
     private static final int SCRATCH_ACCOUNT = 0;
@@ -54,12 +55,11 @@ final class GatewayPositions {
     /** By gateway. */
     private final BitSet[] unreachableEngines;
 
-    /** By gateway, the number of spreads by which it funds closes. */
-    private final int[] spreadCounts;
+    private final GatewayTerms gatewayTerms;
 
     private final BitSet allEngines = new BitSet();
 
-    /** The accounts for which an amount may be withheld: unsettled ones with both sides, those with a new spread, and those that have requested a reserve. */
+    /** The accounts for which an amount may be withheld: unsettled ones with both sides, those whose gateway has older terms, and those that have requested a reserve. */
     private final BitSet hedgedAccounts = new BitSet();
 
     private final CloseSuspensions suspensions;
@@ -71,8 +71,9 @@ final class GatewayPositions {
         firstUnreclaimedEpochs = new int[shard.layout.gatewayCount()];
         unreachableEngines = new BitSet[firstUnreclaimedEpochs.length];
         Arrays.setAll(unreachableEngines, gateway -> new BitSet());
-        spreadCounts = new int[firstUnreclaimedEpochs.length];
-        Arrays.fill(spreadCounts, shard.getReferenceData().getSpreads().size());
+        gatewayTerms = new GatewayTerms(
+                firstUnreclaimedEpochs.length,
+                shard.getReferenceData().getSpreads().size());
         allEngines.set(0, shard.layout.engineCount());
         suspensions = new CloseSuspensions(shard, members);
     }
@@ -118,30 +119,31 @@ final class GatewayPositions {
         markHedgedAccounts(gateway);
     }
 
-    /** {@code sourceGroup} is a gateway, or a shard that speaks for all gateways. */
     void onSpreadCount(int sourceGroup, int spreadCount) {
-        for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
-            boolean isSelected = gateway == sourceGroup || shard.layout.getRole(sourceGroup) == Role.LEDGER;
-            if (isSelected && spreadCount > spreadCounts[gateway]) {
-                spreadCounts[gateway] = spreadCount;
-                markHedgedAccounts(gateway);
-            }
-        }
+        updateTerms(sourceGroup, gateway -> gatewayTerms.raiseSpreadCount(gateway, spreadCount));
+    }
+
+    void onMarginTermsAck(int sourceGroup, long changeNumber) {
+        updateTerms(sourceGroup, gateway -> gatewayTerms.acknowledgeChange(gateway, changeNumber));
     }
 
     /** Takes effect with each member's next revaluation. */
-    void onMarginRateChange() {
-        hedgedAccounts.stream()
-                .forEach(account -> Objects.requireNonNull(differencesByAccount.get(account)).spansRates = true);
+    void onMarginTermsChange(long changeNumber, ReferenceData previousData) {
+        gatewayTerms.addReductions(changeNumber, previousData, shard.getReferenceData());
+        hedgedAccounts.stream().forEach(account -> {
+            FillDifference difference = Objects.requireNonNull(differencesByAccount.get(account));
+            // The fills of an account with only one side are not acknowledged, so nothing would clear its flag.
+            difference.spansRates |= difference.requestedCents > 0
+                    || members.getAccountPositions().holdsBothSides(account);
+        });
     }
 
     /** Follows new marks or margin rates in the figures of {@code member}. */
     void onRevalued(LedgerMember member) {
-        boolean hasNewSpread = Arrays.stream(spreadCounts).anyMatch(count -> count < member.valuation.spreadCount);
-        for (int index = 0; index < member.accounts.size() && (hasNewSpread || !hedgedAccounts.isEmpty()); index++) {
+        boolean hasNewTerms = gatewayTerms.hasDifferentTerms(member.valuation);
+        for (int index = 0; index < member.accounts.size() && (hasNewTerms || !hedgedAccounts.isEmpty()); index++) {
             int account = member.accounts.getInt(index);
-            if (hedgedAccounts.get(account)
-                    || (hasNewSpread && members.getAccountPositions().holdsBothSides(account))) {
+            if (hedgedAccounts.get(account) || (hasNewTerms && computeTermsCredit(member, account) > 0)) {
                 markDirty(account);
             }
         }
@@ -160,7 +162,7 @@ final class GatewayPositions {
             if (difference == null || isSettled(difference) || difference.spansEpochs) {
                 continue;
             }
-            long excessCents = computeGatewayExcess(member, difference, allEngines);
+            long excessCents = computeGatewayExcess(member, difference);
             // The acknowledged positions of an account with only one side are out of date, and it has no reserve.
             boolean hasReserve = !difference.isIncomplete && scratchPositions.holdsBothSides(SCRATCH_ACCOUNT);
             long reserveCents = hasReserve ? Math.max(0, -excessCents) : 0;
@@ -189,10 +191,9 @@ final class GatewayPositions {
                 difference.reportingEngines.clear();
             }
             boolean isSettled = isSettled(difference);
-            boolean holdsBothSides = members.getAccountPositions().holdsBothSides(difference.account);
-            boolean isHedged = holdsBothSides && !isSettled;
-            long spreadCents = holdsBothSides ? computeSpreadCredit(member, difference.account) : 0;
-            hedgedAccounts.set(difference.account, isHedged || spreadCents > 0 || difference.requestedCents > 0);
+            boolean isHedged = !isSettled && members.getAccountPositions().holdsBothSides(difference.account);
+            long termsCents = computeTermsCredit(member, difference.account);
+            hedgedAccounts.set(difference.account, isHedged || termsCents > 0 || difference.requestedCents > 0);
             long excessCents = isHedged ? computeExcessRequirement(member, difference) : 0;
             long freeCents = pool.getFree() - pool.getWithheld() + difference.withheldCents - Math.max(0, excessCents);
             // While the positions differ, the requirement and the reserve may count the same lots. That must cause no
@@ -200,7 +201,7 @@ final class GatewayPositions {
             if (difference.requestedCents > 0 && (isSettled || freeCents >= difference.requestedCents)) {
                 grantReserve(member, pool, difference);
             }
-            setWithheld(pool, difference, Math.max(spreadCents, excessCents + difference.requestedCents), spreadCents);
+            setWithheld(pool, difference, Math.max(termsCents, excessCents + difference.requestedCents), termsCents);
         }
     }
 
@@ -227,9 +228,7 @@ final class GatewayPositions {
             Snapshots.writeBits(output, engines);
         }
         suspensions.writeSnapshot(output);
-        for (int count : spreadCounts) {
-            output.writeInt(count);
-        }
+        gatewayTerms.writeSnapshot(output);
     }
 
     /** The lender must be restored first. */
@@ -247,11 +246,21 @@ final class GatewayPositions {
             }
             suspensions.readSnapshot(input);
         }
-        for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
-            spreadCounts[gateway] = Snapshots.getVersion(input) >= 4
-                    ? input.readInt()
-                    : shard.getReferenceData().getSpreads().size();
+        gatewayTerms.readSnapshot(input, shard.getReferenceData().getSpreads().size());
+    }
+
+    /**
+     * @param sourceGroup a gateway, or a shard that speaks for all gateways
+     * @param updater returns whether it has changed the terms of a gateway
+     */
+    private void updateTerms(int sourceGroup, IntPredicate updater) {
+        for (int gateway = 0; gateway < firstUnreclaimedEpochs.length; gateway++) {
+            boolean isSelected = gateway == sourceGroup || shard.layout.getRole(sourceGroup) == Role.LEDGER;
+            if (isSelected && updater.test(gateway)) {
+                markHedgedAccounts(gateway);
+            }
         }
+        updatePools();
     }
 
     private boolean areFillsEqual(FillDifference difference) {
@@ -266,15 +275,15 @@ final class GatewayPositions {
                 || areFillsEqual(difference);
     }
 
-    /** @param spreadCents the part of {@code cents} that counts as frozen even if the gateway reaches all engines */
-    private void setWithheld(Pool pool, FillDifference difference, long cents, long spreadCents) {
+    /** @param termsCents the part of {@code cents} that counts as frozen even if the gateway reaches all engines */
+    private void setWithheld(Pool pool, FillDifference difference, long cents, long termsCents) {
         boolean lacksEngine = difference.reportingEngines.intersects(getSuspectEngines(difference));
-        long blockedCents = lacksEngine ? cents : spreadCents;
+        long blockedCents = lacksEngine ? cents : termsCents;
         shard.lender.addWithheld(pool, cents - difference.withheldCents);
         shard.lender.addBlocked(pool, blockedCents - difference.blockedCents);
         difference.withheldCents = cents;
         difference.blockedCents = blockedCents;
-        suspensions.setBlocked(difference.account, lacksEngine && cents > spreadCents);
+        suspensions.setBlocked(difference.account, lacksEngine && cents > termsCents);
     }
 
     /** Returns the engines whose fills the gateway may not get soon. A new margin rate binds before it notices a partition. */
@@ -282,14 +291,15 @@ final class GatewayPositions {
         return difference.spansRates ? allEngines : unreachableEngines[getGateway(difference)];
     }
 
-    /** Returns the member's valuation without the spreads that the gateway of {@code account} lacks. */
+    /** Returns the member's valuation by the terms of the gateway of {@code account}. */
     private Valuation getGatewayValuation(LedgerMember member, int account) {
         ReferenceData referenceData = shard.getReferenceData();
-        return member.valuation.limitSpreads(referenceData, spreadCounts[referenceData.getAccountGateway(account)]);
+        return member.valuation.applyGatewayTerms(
+                referenceData, gatewayTerms.getTerms(referenceData.getAccountGateway(account)));
     }
 
-    /** Returns the credit of the spreads that the gateway of {@code account} lacks. */
-    private long computeSpreadCredit(LedgerMember member, int account) {
+    /** Returns the margin that is freed by the spreads and the lower margins that the gateway of {@code account} lacks. */
+    private long computeTermsCredit(LedgerMember member, int account) {
         Valuation valuation = getGatewayValuation(member, account);
         return valuation == member.valuation
                 ? 0
@@ -306,35 +316,35 @@ final class GatewayPositions {
     private long computeExcessRequirement(LedgerMember member, FillDifference difference) {
         int account = difference.account;
         long shardCents = members.getAccountRequirement(member, account);
-        long cents = member.valuation.computeGrossMargin(members.getAccountPositions(), account) - shardCents;
+        long cents = getGatewayValuation(member, account).computeGrossMargin(members.getAccountPositions(), account)
+                - shardCents;
         if (!difference.isIncomplete) {
-            cents = Math.min(cents, computeGatewayExcess(member, difference, getSuspectEngines(difference)));
+            cents = Math.min(cents, computeGatewayExcess(member, difference));
         }
         return limitCents(cents);
     }
 
     /**
      * Like {@link #computeExcessRequirement}, without its limit, and leaves the gateway's positions in {@link #scratchPositions}. The
-     * lots that the gateway lacks from {@code repricedEngines} count at their current margin if that exceeds their freeze.
+     * unacknowledged lots count at their current margin if that exceeds their freeze, which may be days old in an account with one side.
      */
-    private long computeGatewayExcess(LedgerMember member, FillDifference difference, BitSet repricedEngines) {
+    private long computeGatewayExcess(LedgerMember member, FillDifference difference) {
         int account = difference.account;
         PositionStore positions = members.getAccountPositions();
         scratchPositions.copyAccount(positions, account, SCRATCH_ACCOUNT);
         lotDifferences.visitChanges(account, scratchUpdater);
-        long marginCents = repricedEngines.isEmpty() ? 0 : sumMissingMargin(member, account, repricedEngines);
-        return limitCents(getGatewayValuation(member, account).computeRequirement(scratchPositions, SCRATCH_ACCOUNT)
+        Valuation valuation = getGatewayValuation(member, account);
+        long marginCents = sumMissingMargin(valuation, account);
+        return limitCents(valuation.computeRequirement(scratchPositions, SCRATCH_ACCOUNT)
                         - members.getAccountRequirement(member, account))
                 + (marginCents > 0 ? Math.max(marginCents, difference.frozenCents) : difference.frozenCents);
     }
 
-    private long sumMissingMargin(LedgerMember member, int account, BitSet engines) {
+    private long sumMissingMargin(Valuation valuation, int account) {
         var sum = new WideSum();
         lotDifferences.visitChanges(account, (unused, contract, isLong, lots) -> {
-            if (lots < 0
-                    && engines.get(
-                            shard.getReferenceData().getContract(contract).engine())) {
-                sum.addProduct(-lots, member.valuation.getLotMargin(contract));
+            if (lots < 0) {
+                sum.addProduct(-lots, valuation.getLotMargin(contract));
             }
         });
         return limitCents(sum.divideRoundingDown(1));

@@ -50,6 +50,7 @@ import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandPartDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.LossReturnDecoder;
+import io.tidemark.protocol.wire.MarginTermsAckDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
@@ -306,6 +307,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                                 sourceGroup,
                                 Messages.wrapDecoder(new SpreadCountDecoder(), buffer, offset)
                                         .spreadCount());
+            case MarginTermsAckDecoder.TEMPLATE_ID ->
+                feeds.getGatewayPositions()
+                        .onMarginTermsAck(
+                                sourceGroup,
+                                Messages.wrapDecoder(new MarginTermsAckDecoder(), buffer, offset)
+                                        .changeNumber());
             case EngineStatusDecoder.TEMPLATE_ID ->
                 feeds.getGatewayPositions()
                         .onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));

@@ -11,6 +11,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,8 @@ final class Valuation {
     private long[] minMargins;
     private PortfolioCalculator calculator;
 
-    /** A cache of {@link #limitSpreads}. */
-    private final Map<Integer, Valuation> valuationsBySpreadCount = new HashMap<>();
+    /** A cache of {@link #applyGatewayTerms}. */
+    private final Map<GatewayTerms.Terms, Valuation> valuationsByTerms = new HashMap<>();
 
     Valuation(long version, ReferenceData referenceData, long[] marks) {
         this.version = version;
@@ -43,13 +44,11 @@ final class Valuation {
         }
     }
 
-    /** Returns this valuation with only its first {@code maxCount} spreads. */
-    Valuation limitSpreads(ReferenceData current, int maxCount) {
-        return maxCount >= spreadCount
-                ? this
-                : valuationsBySpreadCount.computeIfAbsent(
-                        maxCount,
-                        count -> new Valuation(version, restoreTerms(current, marginRates, minMargins, count), marks));
+    /** Returns this valuation with no more spreads, and no lower margin rates or minimum margins, than {@code terms} has. */
+    Valuation applyGatewayTerms(ReferenceData current, GatewayTerms.Terms terms) {
+        return terms.differsFrom(this)
+                ? valuationsByTerms.computeIfAbsent(terms, unused -> createGatewayValuation(current, terms))
+                : this;
     }
 
     long getMark(int contract) {
@@ -101,9 +100,24 @@ final class Valuation {
         return valuation;
     }
 
+    private Valuation createGatewayValuation(ReferenceData current, GatewayTerms.Terms terms) {
+        ReferenceData gatewayData = restoreTerms(
+                current,
+                raiseValues(marginRates, terms.marginRatesByProduct()),
+                raiseValues(minMargins, terms.minMarginsByContract()),
+                Math.min(spreadCount, terms.spreadCount()));
+        return new Valuation(version, gatewayData, marks);
+    }
+
+    private static long[] raiseValues(long[] values, Map<Integer, Long> lowerBoundsByIndex) {
+        long[] raisedValues = new long[values.length];
+        Arrays.setAll(raisedValues, index -> Math.max(values[index], lowerBoundsByIndex.getOrDefault(index, 0L)));
+        return raisedValues;
+    }
+
     private void setTerms(ReferenceData referenceData, long[] newMarks) {
         marks = newMarks;
-        valuationsBySpreadCount.clear();
+        valuationsByTerms.clear();
         marginRates = referenceData.getProducts().stream()
                 .mapToLong(Product::marginRate)
                 .toArray();

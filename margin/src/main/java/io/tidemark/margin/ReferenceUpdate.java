@@ -54,6 +54,11 @@ public sealed interface ReferenceUpdate {
         return this instanceof AddProduct || this instanceof AddContract || this instanceof AddSpread;
     }
 
+    /** Returns whether the update sets a margin rate or a minimum margin. */
+    default boolean setsMarginTerms() {
+        return this instanceof SetMarginRate || this instanceof SetMinMargin;
+    }
+
     /** Appends a member. */
     record AddMember(String name, long equityCents) implements ReferenceUpdate {
         @Override

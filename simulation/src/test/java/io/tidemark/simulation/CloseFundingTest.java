@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closes whose funds are in transit, stale or partly missing. */
 class CloseFundingTest {
@@ -333,6 +334,50 @@ class CloseFundingTest {
         }
 
         @Test
+        @ExpectedToFail(
+                value = "B185: a higher mark suspends no close until the gateway has noticed the partition",
+                withExceptions = AssertionError.class)
+        void higherMarkStopsClosesBeforeTheGatewayNoticesThePartition() {
+            raiseMarkOfUnseenHedge(/* delayMs= */ 0);
+
+            assertResponse(createClose(X1, Side.SELL, 50, "250"), Reason.CREDIT_UNAVAILABLE);
+        }
+
+        @Test
+        void higherMarkStopsClosesAfterTheGatewayHasNoticedThePartition() {
+            raiseMarkOfUnseenHedge(/* delayMs= */ 2_000);
+
+            assertResponse(createClose(X1, Side.SELL, 50, "250"), Reason.CREDIT_UNAVAILABLE);
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "B114: a secured loss below a tenth of an opening fill's margin counts twice",
+                withExceptions = AssertionError.class)
+        void smallSecuredLossOfAFillThatTheGatewayLacksCausesNoShortfall() {
+            assertOrderSurvivesSmallSecuredLoss(/* blocksLink= */ true);
+        }
+
+        @Test
+        void smallSecuredLossCausesNoShortfall() {
+            assertOrderSurvivesSmallSecuredLoss(/* blocksLink= */ false);
+        }
+
+        @Test
+        void earlierRiseOfAnotherMarginHidesNothingThatIsWithheld() {
+            assertSucceeds(createDeposit("20000"), createCounterOrder(Y, Side.SELL, 1, "100"));
+            assertSucceeds(createOrder(0, Y, Side.BUY, Effect.OPEN, 1, "100"));
+            assertSucceeds(createCommand(new Command.SetMarginRate("Q", 2_000)));
+            completeHedgeUnseenByGateway();
+            runForMs(2_000);
+
+            // A close of X1 would leave a requirement of 25,000 on an equity of 30,000.
+            assertResponse(createBuy(1, 51, "100"), Reason.INSUFFICIENT_FUNDS);
+            healFaults();
+            assertWithdrawable("10000");
+        }
+
+        @Test
         void topUpOfAFillThatTheGatewayLacksIsWithheld() {
             assertSucceeds(createDeposit("50000"), createOrder(0, X2, Side.SELL, Effect.OPEN, 150, "100"));
             assertSucceeds(createCommand(new Command.SetMarginRate("P", 3_000)));
@@ -470,6 +515,34 @@ class CloseFundingTest {
             healFaults();
 
             assertThat(describeEvents(close)).containsExactly("accepted 12", "cancelled 12 credit_unavailable");
+        }
+
+        /** The fill loses 550, just over its tolerance, and leaves an equity of 7,000 for a requirement of 6,000 and an order that freezes 1,000. */
+        private void assertOrderSurvivesSmallSecuredLoss(boolean blocksLink) {
+            var filledOrder = createBuy(0, 10, "105.50");
+            var order = createOrder(0, X2, Side.BUY, Effect.OPEN, 10, "100");
+            assertSucceeds(filledOrder, order, createWithdrawal("2450"));
+            if (blocksLink) {
+                exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+            }
+
+            exchange.executeRequest(createCounterOrder(X1, Side.SELL, 10, "105.50"));
+            runForMs(500);
+            healFaults();
+
+            assertThat(describeEvents(order)).containsExactly("accepted 10");
+        }
+
+        /** A close of the long lots would then leave a requirement of 12,500 on an equity of 10,000. */
+        private void raiseMarkOfUnseenHedge(long delayMs) {
+            for (String contract : List.of("X1", "X2")) {
+                assertSucceeds(createCommand(new Command.SetPriceLimits(
+                        List.of(new Command.PriceLimits(contract, Prices.parse("50"), Prices.parse("300"))))));
+            }
+            completeHedgeUnseenByGateway();
+            runForMs(delayMs);
+            exchange.sendRequest(createMark("250"));
+            runForMs(300);
         }
 
         private void completeHedgeUnseenByGateway() {

@@ -42,6 +42,7 @@ public final class ChangeSubjects {
     private final Set<String> writtenSubjects = new HashSet<>();
     private final Set<String> readSubjects = new HashSet<>();
     private boolean isHalt;
+    private boolean setsMarginTerms;
 
     /** {@code referenceData} has all contracts that {@code plan} names and does not add. */
     public ChangeSubjects(ChangePlan plan, ReferenceData referenceData) {
@@ -80,7 +81,13 @@ public final class ChangeSubjects {
         return isHalt;
     }
 
+    /** Returns whether the change sets a margin rate or a minimum margin. */
+    public boolean setsMarginTerms() {
+        return setsMarginTerms;
+    }
+
     private void addSubjects(ReferenceUpdate update) {
+        setsMarginTerms |= update.setsMarginTerms();
         isHalt = update instanceof ReferenceUpdate.SetMarketHalt || update instanceof ReferenceUpdate.SetProductHalt;
         if (update instanceof ReferenceUpdate.SetMarginRate) {
             readSubjects.add(MARGIN_TERMS);

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.MarginTermsAckEncoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -33,6 +34,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +122,20 @@ public final class ExchangeSettings {
                 .limitVersion();
     }
 
+    /** Returns the number of the change of a {@code ReferenceChange}, or a negative value if an earlier release encoded it. */
+    public static long decodeChangeNumber(DirectBuffer buffer, int offset) {
+        return Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset)
+                .changeNumber();
+    }
+
+    /** Writes {@code changeNumber} into {@code message} if that is a {@code ReferenceChange}, which this release must have encoded. */
+    public static void setChangeNumber(byte[] message, long changeNumber) {
+        var buffer = new UnsafeBuffer(message);
+        if (Messages.getTemplateId(buffer, 0) == ReferenceChangeEncoder.TEMPLATE_ID) {
+            Messages.wrapEncoder(new ReferenceChangeEncoder(), buffer, 0).changeNumber(changeNumber);
+        }
+    }
+
     /** Appends to {@code updates}, and returns whether another part follows. */
     private static boolean readPart(DirectBuffer buffer, int offset, List<ReferenceUpdate> updates) {
         ReferenceChangeDecoder change = Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset);
@@ -167,6 +183,15 @@ public final class ExchangeSettings {
         }
     }
 
+    /** Tells every shard that closes are funded by the margin terms of change {@code changeNumber}. */
+    public static void acknowledgeMarginTerms(long changeNumber, GroupLayout layout, MessageWriter writer) {
+        MarginTermsAckEncoder message =
+                writer.begin(new MarginTermsAckEncoder()).changeNumber(changeNumber);
+        for (int shard = 0; shard < layout.shardCount(); shard++) {
+            writer.send(layout.getShardGroup(shard), message);
+        }
+    }
+
     public static void acknowledgeChange(int sourceGroup, long changeNumber, MessageWriter writer) {
         writer.send(
                 sourceGroup,
@@ -205,6 +230,7 @@ public final class ExchangeSettings {
                 new ReferenceChangeEncoder(),
                 change -> change.updateCount(updates.size())
                         .limitVersion(limitVersion)
+                        .changeNumber(0)
                         .putUpdates(bytes.toByteArray(), 0, bytes.size()));
     }
 

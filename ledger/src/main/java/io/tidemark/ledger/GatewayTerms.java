@@ -1,0 +1,145 @@
+package io.tidemark.ledger;
+
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Bounds the spreads, margin rates and minimum margins by which each gateway funds closes. It may apply a change later than the shard. */
+final class GatewayTerms {
+    /** The maps have the highest value that a change which the gateway has not acknowledged has lowered. */
+    record Terms(int spreadCount, Map<Integer, Long> marginRatesByProduct, Map<Integer, Long> minMarginsByContract) {
+        boolean differsFrom(Valuation valuation) {
+            return spreadCount < valuation.spreadCount
+                    || !marginRatesByProduct.isEmpty()
+                    || !minMarginsByContract.isEmpty();
+        }
+    }
+
+    /** {@code index} is a product if {@code isMarginRate}, and otherwise a contract. */
+    private record Reduction(
+            long changeNumber, boolean isMarginRate, int index, long previousValue, BitSet pendingGateways) {}
+
+    private final List<Reduction> reductions = new ArrayList<>();
+
+    // By gateway.
+    private final int[] spreadCounts;
+    private final Terms[] terms;
+
+    GatewayTerms(int gatewayCount, int spreadCount) {
+        spreadCounts = new int[gatewayCount];
+        Arrays.fill(spreadCounts, spreadCount);
+        terms = new Terms[gatewayCount];
+        Arrays.setAll(terms, this::computeTerms);
+    }
+
+    Terms getTerms(int gateway) {
+        return terms[gateway];
+    }
+
+    boolean hasDifferentTerms(Valuation valuation) {
+        return Arrays.stream(terms).anyMatch(gatewayTerms -> gatewayTerms.differsFrom(valuation));
+    }
+
+    /** Records the values of {@code previous} that change {@code changeNumber} has lowered in {@code current}. */
+    void addReductions(long changeNumber, ReferenceData previous, ReferenceData current) {
+        // No gateway can acknowledge a change that release 0.3.0 or earlier has encoded.
+        if (changeNumber < 0) {
+            return;
+        }
+        for (int product = 0; product < previous.getProductCount(); product++) {
+            long marginRate = previous.getProduct(product).marginRate();
+            if (current.getProduct(product).marginRate() < marginRate) {
+                addReduction(changeNumber, /* isMarginRate= */ true, product, marginRate);
+            }
+        }
+        for (int contract = 0; contract < previous.getContractCount(); contract++) {
+            long minMarginCents = previous.getContract(contract).minMarginCents();
+            if (current.getContract(contract).minMarginCents() < minMarginCents) {
+                addReduction(changeNumber, /* isMarginRate= */ false, contract, minMarginCents);
+            }
+        }
+        Arrays.setAll(terms, this::computeTerms);
+    }
+
+    /**
+     * Returns whether the terms of {@code gateway} have changed. An acknowledgement that precedes its change has no effect, and shard 0
+     * repeats it when the command completes.
+     */
+    boolean acknowledgeChange(int gateway, long changeNumber) {
+        for (Reduction reduction : reductions) {
+            if (reduction.changeNumber() == changeNumber) {
+                reduction.pendingGateways().clear(gateway);
+            }
+        }
+        reductions.removeIf(reduction -> reduction.pendingGateways().isEmpty());
+        return updateTerms(gateway);
+    }
+
+    /** Returns whether the terms of {@code gateway} have changed. */
+    boolean raiseSpreadCount(int gateway, int spreadCount) {
+        spreadCounts[gateway] = Math.max(spreadCounts[gateway], spreadCount);
+        return updateTerms(gateway);
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        for (int count : spreadCounts) {
+            output.writeInt(count);
+        }
+        Snapshots.writeEach(output, reductions, reduction -> {
+            output.writeLong(reduction.changeNumber());
+            output.writeBoolean(reduction.isMarginRate());
+            output.writeInt(reduction.index());
+            output.writeLong(reduction.previousValue());
+            Snapshots.writeBits(output, reduction.pendingGateways());
+        });
+    }
+
+    /** A snapshot before version 4 has nothing to read, and each gateway gets {@code spreadCount}. */
+    void readSnapshot(DataInput input, int spreadCount) throws IOException {
+        Arrays.fill(spreadCounts, spreadCount);
+        if (Snapshots.getVersion(input) >= 4) {
+            for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
+                spreadCounts[gateway] = input.readInt();
+            }
+            Snapshots.readEach(input, () -> {
+                var reduction = new Reduction(
+                        input.readLong(), input.readBoolean(), input.readInt(), input.readLong(), new BitSet());
+                Snapshots.readBits(input, reduction.pendingGateways());
+                reductions.add(reduction);
+            });
+        }
+        Arrays.setAll(terms, this::computeTerms);
+    }
+
+    private void addReduction(long changeNumber, boolean isMarginRate, int index, long previousValue) {
+        var gateways = new BitSet();
+        gateways.set(0, terms.length);
+        reductions.add(new Reduction(changeNumber, isMarginRate, index, previousValue, gateways));
+    }
+
+    private boolean updateTerms(int gateway) {
+        Terms previous = terms[gateway];
+        terms[gateway] = computeTerms(gateway);
+        return !terms[gateway].equals(previous);
+    }
+
+    private Terms computeTerms(int gateway) {
+        Map<Integer, Long> marginRates = new HashMap<>();
+        Map<Integer, Long> minMargins = new HashMap<>();
+        for (Reduction reduction : reductions) {
+            if (reduction.pendingGateways().get(gateway)) {
+                (reduction.isMarginRate() ? marginRates : minMargins)
+                        .merge(reduction.index(), reduction.previousValue(), Math::max);
+            }
+        }
+        return new Terms(spreadCounts[gateway], marginRates, minMargins);
+    }
+}
