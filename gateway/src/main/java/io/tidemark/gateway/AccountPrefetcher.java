@@ -58,6 +58,7 @@ final class AccountPrefetcher {
                 + contracts.loadContracts(orderContracts, orderCount)
                 + positions.loadLots(positionKeys, positionCount)
                 + positions.loadPortfolios(positionAccounts, positionCount)
+                + positions.loadOpeningLots(orderAccounts, orderCount)
                 + loadSlices();
         accountCount = 0;
         orderCount = 0;

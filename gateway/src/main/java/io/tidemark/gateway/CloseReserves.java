@@ -97,20 +97,30 @@ final class CloseReserves {
         if (account.isReserveEstimated) {
             releaseExcess(account);
         }
-        if (!hasFencedHedge(account)) {
-            if (!account.holdsBothSides()) {
-                return 0;
-            }
-            searches.recordSearch(account);
-            if (!calculator.canAddIncrease(
-                    held, positions.getLiveOrders(), account.index, contract, isLong, isOpening, lots)) {
-                return 0;
-            }
+        boolean hasFencedHedge = hasFencedHedge(account);
+        if (!hasFencedHedge && !account.holdsBothSides()) {
+            return 0;
         }
+        dropFencedReserve(account);
+        boolean isDeferred = searches.isDeferred(account) && account.unfundedReserve == 0;
+        searches.recordSearch(account);
+        long fundedCents = account.closeReserve + account.requestedReserve - account.revokedReserve;
+        long need = isDeferred ? computeNeedWith(account, contract, isLong, isOpening, lots) : 0;
+        // This saves two passes over a large portfolio. An opening order then also funds what the marks have added,
+        // from idle funds.
+        if (isDeferred
+                && need - fundedCents
+                        <= (isOpening ? account.member.getFundsSlice().getIdle() : 0)) {
+            return Math.max(0, need - fundedCents);
+        }
+        if (!hasFencedHedge
+                && !calculator.canAddIncrease(
+                        held, positions.getLiveOrders(), account.index, contract, isLong, isOpening, lots)) {
+            return 0;
+        }
+        need = isDeferred ? need : computeNeedWith(account, contract, isLong, isOpening, lots);
         PositionStore closing = positions.getClosingLots();
         long liveNeed = computeNeed(account);
-        long need = computeNeedWith(account, contract, isLong, isOpening, lots);
-        long fundedCents = account.closeReserve + account.requestedReserve - account.revokedReserve;
         boolean fundsDeficit = liveNeed > fundedCents
                 && !exits.tryKeepCloses(account, liveNeed - fundedCents)
                 && (isOpening || calculator.computeRelease(held, closing, account.index, contract, isLong, lots) < 0);
@@ -129,7 +139,6 @@ final class CloseReserves {
     /** Returns whether the next change of the reserve may do without a search. An estimate starts only from a funded reserve. */
     boolean allowsEstimate(AccountState account) {
         return searches.isDeferred(account)
-                && account.requestedReserve == 0
                 && account.unfundedReserve == 0
                 && account.revokedReserve == 0
                 && !hasFencedHedge(account);

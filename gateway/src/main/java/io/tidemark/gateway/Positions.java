@@ -77,11 +77,14 @@ final class Positions {
         return table.loadRows(keys, count);
     }
 
-    /** For {@link Prefetcher}: reads the held lots and the live orders of the accounts, and returns a meaningless sum. */
+    /** For {@link Prefetcher}: reads the held and the closing lots of the accounts, and returns a meaningless sum. */
     long loadPortfolios(int[] accountIndexes, int count) {
-        return heldLots.loadRows(accountIndexes, count)
-                + closingLots.loadRows(accountIndexes, count)
-                + openingLots.loadRows(accountIndexes, count);
+        return heldLots.loadRows(accountIndexes, count) + closingLots.loadRows(accountIndexes, count);
+    }
+
+    /** Like {@link #loadPortfolios}, for the lots of the opening orders. */
+    long loadOpeningLots(int[] accountIndexes, int count) {
+        return openingLots.loadRows(accountIndexes, count);
     }
 
     void reserveLots(Order closingOrder, int lots) {

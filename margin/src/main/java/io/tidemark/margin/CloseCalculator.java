@@ -144,8 +144,10 @@ public final class CloseCalculator {
         long openingExcess = sumOpeningExcess(held, orders, account);
         if (openingExcess > 0 && isLargePortfolio(held, account)) {
             increase = Math.min(increase + openingExcess, computeLinearIncrease(held, orders, account));
-            // Both parts may have counted the loss of all credits.
-            increase = Math.min(increase, computeIncreaseWithoutCredits(held, orders, account));
+            if (disregardsSpreads()) {
+                // Both parts may have counted the loss of all credits.
+                increase = Math.min(increase, computeIncreaseWithoutCredits(held, orders, account));
+            }
         } else {
             increase += openingExcess;
         }

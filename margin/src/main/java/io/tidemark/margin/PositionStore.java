@@ -223,8 +223,11 @@ public final class PositionStore {
 
     /** Returns the entry of {@code contract}, or the bitwise complement of its insertion index. */
     private static int findEntry(long[] row, int contract) {
-        int low = 0;
-        int high = (int) row[ENTRY_COUNT];
+        int count = (int) row[ENTRY_COUNT];
+        // The contracts are distinct and ascending, so only the contracts that a row lacks make the index uncertain.
+        int high = Math.min(count, Math.max(0, contract) + 1);
+        int low =
+                count == 0 ? 0 : (int) Math.max(0, Math.min(count, count - 1 - (row[toOffset(count - 1)] - contract)));
         while (low < high) {
             int middle = (low + high) >>> 1;
             long candidate = row[toOffset(middle)];
