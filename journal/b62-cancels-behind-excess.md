@@ -6,7 +6,7 @@ Found by a model in the measurements of `overload.md`. **Partly fixed**, for `Me
 in that stream waits for all of it. In the Java client, the backlog also filled the queue, so most cancels were not sent at all.
 
 **Fix.** An order can be left out only before it has a request id. `GatewayBacklog` therefore holds requests back in their order, while `SendWindow` has 0.4 s of them in transit. Once the gateway
-reports an overload, the orders that do not fit fail as not sent. No request overtakes another, and one that has an id is delivered as before.
+reports an overload, the orders that do not fit fail as not sent. Only a [cancel](b230-cancel-waits-in-client.md) overtakes, and one that has an id is delivered as before.
 
 **Tests.** `MemberClientTest.overloadRefusesTheOrdersAheadOfACancelButNoFirstClose` and `SendWindowTest`. Two further cases of `MemberClientTest` cover a retraction and a close while orders wait.
 

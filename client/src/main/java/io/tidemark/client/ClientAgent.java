@@ -122,13 +122,29 @@ final class ClientAgent implements CoreListener, AdminCaller {
     /** Submits a cancel or a replace, whose response waits for the order's engine. */
     CompletableFuture<OrderEvent> submitOrderChange(
             Directory.Account account, long orderId, PendingRequests.Sender sender) {
+        return submitToGateway(account.gateway(), createOrderChange(account, orderId, sender), null);
+    }
+
+    CompletableFuture<OrderEvent> submitCancel(Directory.Account account, long orderId, PendingRequests.Sender sender) {
+        var request = createOrderChange(account, orderId, sender);
+        submit(new Submission(
+                request.response,
+                unused -> backlogsByGateway.get(account.gateway()).addCancel(request, account.name(), orderId),
+                commandQuota));
+        return request.response;
+    }
+
+    private PendingRequests<OrderEvent>.Request createOrderChange(
+            Directory.Account account, long orderId, PendingRequests.Sender sender) {
         var expiry = createTimeout(requestTimeout, () -> describeAwaitedGroup(account, orderId));
-        return submitToGateway(account.gateway(), orderRequests.createRequest(account.gateway(), expiry, sender), null);
+        return orderRequests.createRequest(account.gateway(), expiry, sender);
     }
 
     CompletableFuture<Reason> submitMassCancel(int gateway, PendingRequests.Sender sender) {
-        return submitToGateway(
-                gateway, commands.createRequest(gateway, createTimeout(gateway, requestTimeout), sender), null);
+        var request = commands.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
+        submit(new Submission(
+                request.response, unused -> backlogsByGateway.get(gateway).addMassCancel(request), commandQuota));
+        return request.response;
     }
 
     CompletableFuture<Reason> submitCommand(int group, Duration extraTimeout, PendingRequests.Sender sender) {

@@ -4,12 +4,14 @@ import io.tidemark.client.core.ClientCore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests to one gateway that have no request id yet, because a new order among them waits for the {@link SendWindow}. They keep
- * their order. Only the I/O thread may call.
+ * their order, except that a cancel passes other orders. Only the I/O thread may call.
  */
 final class GatewayBacklog {
     /** After this time an order is sent in any case, so that a gateway which has reported no overload sees the whole load. */
@@ -18,7 +20,17 @@ final class GatewayBacklog {
     private record Entry(
             PendingRequests<?>.Request request, @Nullable Order newOrder) {}
 
+    private record OrderKey(String account, long orderId) {
+        OrderKey(Order order) {
+            this(order.account(), order.orderId());
+        }
+    }
+
     private final Queue<Entry> entries = new ArrayDeque<>();
+
+    /** The number of new orders among the entries with each key. */
+    private final Map<OrderKey, Integer> waitingOrderCounts = new HashMap<>();
+
     private final SendWindow window = new SendWindow(System.nanoTime());
     private final ClientCore core;
     private final int gateway;
@@ -50,8 +62,26 @@ final class GatewayBacklog {
             request.response.completeExceptionally(capacityError);
         } else {
             entries.add(new Entry(request, newOrder));
+            if (newOrder != null) {
+                waitingOrderCounts.merge(new OrderKey(newOrder), 1, Integer::sum);
+            }
             sendDueRequests();
         }
+    }
+
+    /** The orders in the window may be waiting for credit, which a cancel must not. So it waits only behind its own order. */
+    void addCancel(PendingRequests<?>.Request request, String account, long orderId) {
+        if (waitingOrderCounts.containsKey(new OrderKey(account, orderId))) {
+            addRequest(request, /* newOrder= */ null);
+        } else {
+            request.sendTo(core);
+        }
+    }
+
+    /** A mass cancel covers the earlier orders, so it ends their wait. */
+    void addMassCancel(PendingRequests<?>.Request request) {
+        addRequest(request, /* newOrder= */ null);
+        sendAllRequests();
     }
 
     /** Without a responsive leader, all requests wait in the core. */
@@ -67,7 +97,7 @@ final class GatewayBacklog {
                     && core.isSessionResponsive(gateway)) {
                 return;
             }
-            entries.remove();
+            removeFirst();
             if (decision == SendWindow.Decision.REFUSE) {
                 entry.request().response.completeExceptionally(overloadError);
             } else {
@@ -78,13 +108,22 @@ final class GatewayBacklog {
 
     void sendAllRequests() {
         while (!entries.isEmpty()) {
-            entries.remove().request().sendTo(core);
+            removeFirst().request().sendTo(core);
         }
     }
 
     void failAll(IOException error) {
         while (!entries.isEmpty()) {
-            entries.remove().request().response.completeExceptionally(error);
+            removeFirst().request().response.completeExceptionally(error);
         }
+    }
+
+    private Entry removeFirst() {
+        Entry entry = entries.remove();
+        if (entry.newOrder() != null) {
+            waitingOrderCounts.computeIfPresent(
+                    new OrderKey(entry.newOrder()), (key, count) -> count == 1 ? null : count - 1);
+        }
+        return entry;
     }
 }

@@ -73,7 +73,7 @@ public final class MemberClient implements AutoCloseable {
 
     public CompletableFuture<OrderEvent> cancelOrder(String accountName, long orderId) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.submitOrderChange(
+        return agent.submitCancel(
                 account, orderId, core -> core.sendCancel(account.gateway(), account.index(), orderId));
     }
 

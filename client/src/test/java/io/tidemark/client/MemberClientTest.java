@@ -352,7 +352,7 @@ class MemberClientTest {
         connectClient(group.createConfig());
         List<CompletableFuture<OrderEvent>> flood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
         List<CompletableFuture<OrderEvent>> closes = placeOrders(FLOOD_ORDER_COUNT + 1, 2, Effect.CLOSE);
-        var unused = client.cancelOrder("A1", 2);
+        var unused = client.cancelOrder("A1", FLOOD_ORDER_COUNT + 1);
         leader.expectMessage(new RequestBatchDecoder());
         TimeUnit.NANOSECONDS.sleep(SendWindow.MIN_REJECTION_DELAY_NS);
 
@@ -369,6 +369,26 @@ class MemberClientTest {
                 .isSorted()
                 .hasSizeLessThan(2 * SendWindow.MIN_SIZE)
                 .endsWith(FLOOD_ORDER_COUNT + 1L);
+    }
+
+    @Test
+    void cancelOfASentOrderPassesTheOrdersThatWaitForTheWindow() throws Exception {
+        connectClient(group.createConfig());
+        var unusedFlood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
+
+        var unusedResponse = client.cancelOrder("A1", 2);
+
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+    }
+
+    @Test
+    void massCancelTakesTheWaitingOrdersAheadOfALaterCancel() throws Exception {
+        connectClient(group.createConfig());
+        var backlogOrders = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
+
+        var unusedResponses = List.of(client.cancelAllOrders("A1"), client.cancelOrder("A1", 2));
+
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSameSizeAs(backlogOrders);
     }
 
     @Test
