@@ -14,7 +14,7 @@ before a pass (`MissedMarks`). At a member's next revaluation, the unconfirmed g
 | Skip no shard | The channel fills, and the engine then cancels orders |
 | Send each large move in order with the fills | Misses a close on another engine, and a slow fall |
 | Count only the lots that are still held | A member closes after the reversal, and withdraws |
-| **The range, with held and closed lots** | Bounded. B220, B225 and B226 are its gaps |
+| **The range, with held and closed lots** | Bounded. B220, B225 and B226 were its gaps |
 
 **Tests.** The cases of `UnconfirmedGainsTest` with a skipped shard or a backlog. The script passes in its three variants.
 

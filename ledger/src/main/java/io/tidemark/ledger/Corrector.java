@@ -90,6 +90,13 @@ final class Corrector {
     /** Recomputes the marks of a product that has new trades. */
     void onTrades(int product) {
         for (int contract : marks.getContracts(product)) {
+            if (isLargeMove(contract, computeMoveSincePass(contract, marks.getPrice(contract)))) {
+                // Also without a reversal: a spread can be at its lowest while only one leg has moved.
+                marks.addJointMarks(contract);
+                break;
+            }
+        }
+        for (int contract : marks.getContracts(product)) {
             long previousPrice = marks.getPrice(contract);
             if (marks.updatePrice(contract)) {
                 long move = computeMoveSincePass(contract, marks.getPrice(contract));
@@ -98,7 +105,7 @@ final class Corrector {
                 // A backlog can have a move and its reversal, with no pass in between.
                 if (isLargeMove(contract, previousMove)
                         && Long.signum(move - previousMove) == -Long.signum(previousMove)) {
-                    marks.addMissedRange(contract, previousPrice, previousPrice);
+                    marks.addMissedRange(contract, previousPrice, previousPrice, /* isSkipped= */ false);
                 }
             }
         }
@@ -311,7 +318,7 @@ final class Corrector {
 
     private void endPass() {
         isUrgent = false;
-        if (!marks.missed.isEmpty()) {
+        if (!marks.missed.isEmpty() || marks.missed.hasJointRanges()) {
             marks.missed.removeAppliedRanges(computeCorrectedVersion());
         }
         if (isPassRunning) {

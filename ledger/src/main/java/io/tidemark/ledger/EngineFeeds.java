@@ -111,7 +111,7 @@ final class EngineFeeds {
     }
 
     void onRange(MarkRangeDecoder range) {
-        marks.addMissedRange(range.contract(), range.lowest(), range.highest());
+        marks.addMissedRange(range.contract(), range.lowest(), range.highest(), /* isSkipped= */ true);
         marks.widenRangeSinceAnchor(
                 range.contract(), range.anchorStamp(), range.lowestSinceAnchor(), range.highestSinceAnchor());
         corrector.requestPass();

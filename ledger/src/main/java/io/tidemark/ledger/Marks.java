@@ -186,8 +186,15 @@ final class Marks {
     }
 
     /** Starts a version, so that every member's next revaluation considers the range. */
-    void addMissedRange(int contract, long lowest, long highest) {
-        missed.addRange(contract, lowest, highest, ++version);
+    void addMissedRange(int contract, long lowest, long highest, boolean isSkipped) {
+        missed.addRange(contract, new MissedMarks.Range(lowest, highest, ++version, isSkipped));
+    }
+
+    /** Adds the current marks of the product of {@code movedContract} to its {@link JointRange}. */
+    void addJointMarks(int movedContract) {
+        int product = getProduct(movedContract);
+        missed.extendJointRange(product, movedContract, version)
+                .addMarks(getContracts(product), contract -> computeLotValue(contract, prices[contract]));
     }
 
     /** Adds marks that followed the contract's anchor with {@code anchorStamp}, unless the shard has a later one. */

@@ -159,7 +159,7 @@ final class Members {
                 fill.tradeId(),
                 isLong ? lots : -lots,
                 gainPerLongLot);
-        member.unconfirmedGains.addExit(
+        member.unconfirmedGains.addRecentFill(
                 member.index, contract, isLong ? lots : -lots, lotValue, memberPositions, marks);
         member.fillCount++;
     }

@@ -13,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  * member's lowest profit in {@link UnconfirmedGains}, and are kept until all members have been revalued.
  */
 final class MissedMarks {
-    /** {@code version} is that of the marks at the latest addition. */
-    record Range(long lowest, long highest, long version) {}
+    /** {@code version} is that of the marks at the latest addition. {@code isSkipped} means that no {@link JointRange} covers it. */
+    record Range(long lowest, long highest, long version, boolean isSkipped) {}
 
     private final Map<Integer, Range> rangesByContract = new TreeMap<>();
     private long latestVersion;
+
+    /** The marks with a large move that this shard computed between passes. They cover each range that is not skipped. */
+    private final Map<Integer, JointRange> jointRangesByProduct = new TreeMap<>();
+
+    private long latestJointVersion;
 
     /** Changes whenever the shard has missed no mark so far. Only fills of the current epoch can follow a missed mark. */
     private long epoch;
@@ -35,19 +40,40 @@ final class MissedMarks {
         return rangesByContract.get(contract);
     }
 
-    void addRange(int contract, long lowest, long highest, long version) {
-        latestVersion = version;
+    void addRange(int contract, Range range) {
+        latestVersion = range.version();
         rangesByContract.merge(
                 contract,
-                new Range(lowest, highest, version),
-                (known, added) ->
-                        new Range(Math.min(known.lowest(), lowest), Math.max(known.highest(), highest), version));
+                range,
+                (known, added) -> new Range(
+                        Math.min(known.lowest(), added.lowest()),
+                        Math.max(known.highest(), added.highest()),
+                        added.version(),
+                        known.isSkipped() || added.isSkipped()));
+    }
+
+    boolean hasJointRanges() {
+        return !jointRangesByProduct.isEmpty();
+    }
+
+    @Nullable
+    JointRange findJointRange(int product) {
+        return jointRangesByProduct.get(product);
+    }
+
+    /** Returns the range to which the marks of {@code version} are added. {@code referenceContract} applies only to a new one. */
+    JointRange extendJointRange(int product, int referenceContract, long version) {
+        latestJointVersion = version;
+        return jointRangesByProduct.computeIfAbsent(product, key -> new JointRange(referenceContract));
     }
 
     /** All members' figures reflect {@code correctedVersion}. */
     void removeAppliedRanges(long correctedVersion) {
         if (correctedVersion >= latestVersion) {
             rangesByContract.clear();
+            if (correctedVersion >= latestJointVersion) {
+                jointRangesByProduct.clear();
+            }
         }
     }
 
@@ -57,20 +83,28 @@ final class MissedMarks {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        Snapshots.writeLongs(output, latestVersion, epoch);
+        Snapshots.writeLongs(output, latestVersion, epoch, latestJointVersion);
         Snapshots.writeEach(output, rangesByContract.entrySet(), entry -> {
             Range range = entry.getValue();
             output.writeInt(entry.getKey());
             Snapshots.writeLongs(output, range.lowest(), range.highest(), range.version());
+            output.writeBoolean(range.isSkipped());
+        });
+        Snapshots.writeEach(output, jointRangesByProduct.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            entry.getValue().writeSnapshot(output);
         });
     }
 
     void readSnapshot(DataInput input) throws IOException {
         latestVersion = input.readLong();
         epoch = input.readLong();
+        latestJointVersion = input.readLong();
         Snapshots.readEach(
                 input,
                 () -> rangesByContract.put(
-                        input.readInt(), new Range(input.readLong(), input.readLong(), input.readLong())));
+                        input.readInt(),
+                        new Range(input.readLong(), input.readLong(), input.readLong(), input.readBoolean())));
+        Snapshots.readEach(input, () -> jointRangesByProduct.put(input.readInt(), JointRange.readSnapshot(input)));
     }
 }

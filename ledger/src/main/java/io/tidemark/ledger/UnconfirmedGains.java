@@ -11,7 +11,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -35,8 +34,7 @@ final class UnconfirmedGains {
         /** The contracts that the member has traded since the latest confirmation. */
         final BitSet filledContracts = new BitSet();
 
-        /** By {@link #getExitKey}. */
-        final Int2ObjectHashMap<RecentExits> exits = new Int2ObjectHashMap<>();
+        final MissedGains missedGains = new MissedGains();
 
         /** Of the latest change. The two fills of a self-trade are one change. */
         long tradeId = NO_TRADE;
@@ -95,15 +93,11 @@ final class UnconfirmedGains {
     }
 
     /** Follows {@link #addFill} for the same fill. {@code positions} includes it. */
-    void addExit(int member, int contract, long boughtLots, long lotValue, PositionStore positions, Marks marks) {
+    void addRecentFill(int member, int contract, long boughtLots, long lotValue, PositionStore positions, Marks marks) {
         long previousLots = getNetLots(positions, member, contract) - boughtLots;
-        if (Long.signum(previousLots) == -Long.signum(boughtLots)) {
-            long exitedLots = Math.abs(boughtLots) < Math.abs(previousLots) ? -boughtLots : previousLots;
-            getOrAddGain(marks.getProduct(contract), marks.getVersion())
-                    .exits
-                    .computeIfAbsent(getExitKey(contract, previousLots > 0), key -> new RecentExits())
-                    .addExit(marks.missed.getEpoch(), exitedLots, lotValue);
-        }
+        getOrAddGain(marks.getProduct(contract), marks.getVersion())
+                .missedGains
+                .addFill(marks.missed.getEpoch(), contract, previousLots, boughtLots, lotValue);
     }
 
     /** Moves from the valuation of {@code member} to {@code target}. {@code positions} has its sums over all accounts. */
@@ -140,10 +134,7 @@ final class UnconfirmedGains {
             output.writeLong(entry.tradeId);
             entry.gain.writeSnapshot(output);
             Snapshots.writeBits(output, entry.filledContracts);
-            Snapshots.writeEach(output, new TreeMap<>(entry.exits).entrySet(), exits -> {
-                output.writeInt(exits.getKey());
-                exits.getValue().writeSnapshot(output);
-            });
+            entry.missedGains.writeSnapshot(output);
         });
     }
 
@@ -155,49 +146,26 @@ final class UnconfirmedGains {
             entry.gain.readSnapshot(input);
             if (Snapshots.getVersion(input) >= 4) {
                 Snapshots.readBits(input, entry.filledContracts);
-                Snapshots.readEach(
-                        input,
-                        () -> entry.exits
-                                .computeIfAbsent(input.readInt(), key -> new RecentExits())
-                                .readSnapshot(input));
+                entry.missedGains.readSnapshot(input);
             } else {
                 entry.filledContracts.set(0, contractCount);
             }
         });
     }
 
-    /** The order of fills and missed marks is unknown. So each lot that the member holds or has just closed gains from its worst missed mark. Returns whether there was one. */
+    /** Raises the gain to the most that the member can have gained since a missed mark. Returns whether there was one. */
     private static boolean applyMissedMarks(
             ProductGain entry, LedgerMember member, Valuation target, PositionStore positions, Marks marks) {
-        var missedGain = new WideSum();
-        boolean hasRange = false;
-        for (int contract : marks.getContracts(entry.product)) {
-            MissedMarks.Range range = marks.missed.findRange(contract);
-            if (range == null || range.version() <= member.valuation.version || range.version() > target.version) {
-                continue;
-            }
-            hasRange = true;
-            long netLots = getNetLots(positions, member.index, contract);
-            for (boolean isLong : new boolean[] {true, false}) {
-                long worstValue = marks.computeLotValue(contract, isLong ? range.lowest() : range.highest());
-                long move = target.getLotValue(contract) - worstValue;
-                if (isLong ? netLots > 0 && move > 0 : netLots < 0 && move < 0) {
-                    missedGain.addProduct(netLots, move);
-                }
-                RecentExits exits = entry.exits.get(getExitKey(contract, isLong));
-                if (exits != null) {
-                    exits.addGain(marks.missed.getEpoch(), worstValue, missedGain);
-                }
-            }
-        }
-        if (toCents(missedGain) > Math.max(0, toCents(entry.gain))) {
+        WideSum missedGain = entry.missedGains.computeMaxGain(
+                entry.product,
+                contract -> getNetLots(positions, member.index, contract),
+                member.valuation.version,
+                target,
+                marks);
+        if (missedGain != null && toCents(missedGain) > Math.max(0, toCents(entry.gain))) {
             entry.gain.copyFrom(missedGain);
         }
-        return hasRange;
-    }
-
-    private static int getExitKey(int contract, boolean isLong) {
-        return 2 * contract + (isLong ? 1 : 0);
+        return missedGain != null;
     }
 
     /**

@@ -53,6 +53,12 @@ public final class WideSum {
         low = sum;
     }
 
+    static WideSum selectMinimum(WideSum first, WideSum second) {
+        boolean isFirstLess =
+                first.high == second.high ? Long.compareUnsigned(first.low, second.low) < 0 : first.high < second.high;
+        return isFirstLess ? first : second;
+    }
+
     void copyFrom(WideSum other) {
         high = other.high;
         low = other.low;

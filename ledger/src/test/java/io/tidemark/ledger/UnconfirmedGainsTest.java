@@ -15,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
 class UnconfirmedGainsTest {
@@ -208,9 +207,6 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B225: the gain from a missed low replaces a fill's gain instead of adding to it",
-            withExceptions = AssertionError.class)
     void missedFallAddsToTheGainOfALaterFill() {
         market.openLots("FRONT", 1_000, "100");
         skipShards();
@@ -224,9 +220,6 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B226: a reversal between two passes counts both legs of a spread from their worst marks",
-            withExceptions = AssertionError.class)
     void reversalBetweenTwoPassesWithholdsNothingFromASpread() {
         market.executeTrade("L", "M", "BACK", Effect.OPEN, 2, "100");
         market.openLots("FRONT", 1_000, "100");
@@ -236,14 +229,88 @@ class UnconfirmedGainsTest {
         assertWithheld("0");
     }
 
+    @Test
+    void closeBelowAMissedFallDoesNotOffsetTheGainOfALaterClose() {
+        buyLots("FRONT", 1, "100");
+        market.openLots("FRONT", 1_000, "100");
+        skipShards();
+        market.executeTrade("L", "M", "FRONT", Effect.CLOSE, 1, "80");
+        reverseFall("FRONT");
+        market.executeTrade("L", "M", "FRONT", Effect.CLOSE, 1, "100");
+
+        market.healChannels();
+
+        // The second lot of FRONT and the lot of BACK have each gained 100 since the fall.
+        assertWithheld("200");
+    }
+
+    @Test
+    void reversalBetweenTwoPassesWithholdsTheGainOfTheUnhedgedLots() {
+        buyLots("FRONT", 2, "100");
+        market.executeTrade("L", "M", "BACK", Effect.OPEN, 2, "100");
+        market.openLots("FRONT", 1_000, "100");
+        market.cluster.runFor(Duration.ofSeconds(2));
+
+        reverseFallInOneBacklog();
+
+        assertWithheld("200");
+    }
+
+    @Test
+    void hedgeAfterAReversalInOneBacklogConfirmsNoGain() {
+        market.openLots("FRONT", 1_000, "100");
+        cutFeeds();
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendTrade("C", "L", "FRONT", 1_000, "100");
+        sendTrade("L", "M", "NEXT", 2, "100");
+
+        market.healChannels();
+
+        assertWithheld("200");
+    }
+
+    @Test
+    void reversalOfOneLegOfASpreadStaysUnconfirmed() {
+        market.executeTrade("L", "M", "BACK", Effect.OPEN, 2, "100");
+        buyLots("NEXT", 1, "100");
+        market.executeTrade("L", "M", "FRONT", Effect.CLOSE, 1, "100");
+        market.openLots("FRONT", 1_000, "100");
+        market.cluster.runFor(Duration.ofSeconds(2));
+        cutFeeds();
+        sendTrade("C", "L", "NEXT", 1_000, "90");
+        sendTrade("C", "L", "NEXT", 1_000, "100");
+
+        market.healChannels();
+
+        assertWithheld("100");
+    }
+
+    @Test
+    void riseAndReversalInOneBacklogWithholdNothingFromAPurchaseAtTheMark() {
+        market.openLots("FRONT", 1_000, "100");
+        cutFeeds();
+        sendTrade("M", "L", "FRONT", 2, "100");
+        sendTrade("C", "L", "FRONT", 1_000, "110");
+        sendTrade("C", "L", "FRONT", 1_000, "100");
+
+        market.healChannels();
+
+        assertWithheld("0");
+    }
+
     private void reverseFallInOneBacklog() {
         cutFeeds();
         for (String price : List.of("90", "100")) {
-            market.exchange.sendOrder("L", "FRONT", Side.SELL, Effect.OPEN, 1_000, price);
-            market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 1_000, price);
-            market.cluster.runFor(Duration.ofMillis(200));
+            sendTrade("C", "L", "FRONT", 1_000, price);
         }
         market.healChannels();
+    }
+
+    /** Runs for less time than an engine needs to find a shard unresponsive. */
+    private void sendTrade(String buyer, String seller, String contract, long quantity, String price) {
+        market.exchange.sendOrder(seller, contract, Side.SELL, Effect.OPEN, quantity, price);
+        market.exchange.sendOrder(buyer, contract, Side.BUY, Effect.OPEN, quantity, price);
+        market.cluster.runFor(Duration.ofMillis(200));
     }
 
     /** Cuts the channels from FRONT's engine to the shards until that engine finds them unresponsive. */
