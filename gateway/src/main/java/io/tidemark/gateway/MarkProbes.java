@@ -40,8 +40,16 @@ final class MarkProbes {
     /** Those of them that have been unresponsive since the request, as the shards know. */
     private final BitSet unreachableGroups = new BitSet();
 
-    /** By group, the log time of the outstanding request. */
+    /** By group, the log time of the last probe. */
     private final long[] requestTimesNs;
+
+    /** By group, the stream position behind the last probe. */
+    private final long[] probePositions;
+
+    /** By group, the log time at which the last acknowledged probe was sent. */
+    private final long[] acknowledgedTimesNs;
+
+    private long leaderChangeNs = Long.MIN_VALUE;
 
     private long nextProbeNs = PROBE_INTERVAL_NS;
 
@@ -56,6 +64,8 @@ final class MarkProbes {
         this.outbox = outbox;
         this.writer = writer;
         requestTimesNs = new long[layout.getGroupCount()];
+        probePositions = new long[layout.getGroupCount()];
+        acknowledgedTimesNs = new long[layout.getGroupCount()];
     }
 
     void beginEntry(long logTimeNs) {
@@ -72,12 +82,17 @@ final class MarkProbes {
         if (hasHadLeader) {
             nextProbeNs -= omittedNs;
             Arrays.setAll(requestTimesNs, group -> requestTimesNs[group] - omittedNs);
+            Arrays.setAll(acknowledgedTimesNs, group -> acknowledgedTimesNs[group] - omittedNs);
+            leaderChangeNs = nowNs;
         }
         hasHadLeader = true;
     }
 
     boolean isCurrent(int engineGroup) {
-        return outbox.isResponsive(engineGroup) && !awaitedGroups.get(engineGroup) && !isOverdue();
+        return outbox.isResponsive(engineGroup)
+                && !awaitedGroups.get(engineGroup)
+                && !isOverdue()
+                && !hasExpiredSinceLeaderChange(engineGroup);
     }
 
     /** Returns whether the marks of an engine that is not current can still arrive before {@code deadlineNs}. */
@@ -95,6 +110,7 @@ final class MarkProbes {
             return;
         }
         awaitedGroups.clear(engineGroup);
+        acknowledgedTimesNs[engineGroup] = requestTimesNs[engineGroup];
         if (unreachableGroups.get(engineGroup)) {
             sendStatus(engineGroup, /* isReachable= */ true);
         }
@@ -105,8 +121,14 @@ final class MarkProbes {
         boolean isDue = nowNs >= nextProbeNs;
         for (int engine = 0; engine < layout.engineCount(); engine++) {
             int group = layout.getEngineGroup(engine);
-            if (!awaitedGroups.get(group) && (isDue || !isCurrent(group))) {
-                sendProbe(group, /* needsResponse= */ !isCurrent(group));
+            // Orders of this entry may wait for a response, so its acknowledgements count only from the next entry.
+            boolean needsResponse = !isCurrent(group);
+            if (acknowledgedTimesNs[group] < requestTimesNs[group]
+                    && outbox.getAcknowledgedPosition(group) >= probePositions[group]) {
+                acknowledgedTimesNs[group] = requestTimesNs[group];
+            }
+            if (!awaitedGroups.get(group) && (isDue || needsResponse)) {
+                sendProbe(group, needsResponse);
             }
             if (!outbox.isResponsive(group) && !unreachableGroups.get(group)) {
                 sendStatus(group, /* isReachable= */ false);
@@ -126,6 +148,9 @@ final class MarkProbes {
         Snapshots.writeBits(output, awaitedGroups);
         Snapshots.writeBits(output, unreachableGroups);
         Snapshots.writeLongs(output, requestTimesNs);
+        Snapshots.writeLongs(output, probePositions);
+        Snapshots.writeLongs(output, acknowledgedTimesNs);
+        output.writeLong(leaderChangeNs);
         output.writeBoolean(hasHadLeader);
     }
 
@@ -135,6 +160,9 @@ final class MarkProbes {
             Snapshots.readBits(input, awaitedGroups);
             Snapshots.readBits(input, unreachableGroups);
             Snapshots.readLongs(input, requestTimesNs);
+            Snapshots.readLongs(input, probePositions);
+            Snapshots.readLongs(input, acknowledgedTimesNs);
+            leaderChangeNs = input.readLong();
         }
         hasHadLeader = Snapshots.getVersion(input) < 4 || input.readBoolean();
     }
@@ -154,9 +182,16 @@ final class MarkProbes {
         return nowNs - nextProbeNs >= MAX_LATENESS_NS;
     }
 
+    /** A new leader restarts the channel's timeout, which bounds the marks' age again only once a probe of that leader is acknowledged. */
+    private boolean hasExpiredSinceLeaderChange(int engineGroup) {
+        long acknowledgedNs = acknowledgedTimesNs[engineGroup];
+        return acknowledgedNs < leaderChangeNs && nowNs - acknowledgedNs >= MAX_AGE_NS;
+    }
+
     private void sendProbe(int engineGroup, boolean needsResponse) {
         awaitedGroups.set(engineGroup, needsResponse);
         requestTimesNs[engineGroup] = nowNs;
         writer.send(engineGroup, writer.begin(encoder).needsResponse(Messages.toFlag(needsResponse)));
+        probePositions[engineGroup] = outbox.getSentPosition(engineGroup);
     }
 }

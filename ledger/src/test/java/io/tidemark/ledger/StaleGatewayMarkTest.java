@@ -147,6 +147,38 @@ class StaleGatewayMarkTest {
         assertThat(cluster.getGateway(GATEWAY).getView().getMark(2)).isEqualTo(Prices.parse("80"));
     }
 
+    @Test
+    void leaderChangesDoNotExtendTheAgeOfTheMarks() {
+        partitionGroups(GATEWAY, backEngine);
+        market.openLots("FRONT", 500, "80");
+
+        changeGatewayLeaderRepeatedly();
+
+        assertThat(buyBack()).isEqualTo("rejected engine_unavailable");
+        market.healChannels();
+        assertThat(buyBack()).isEqualTo("rejected insufficient_funds");
+    }
+
+    @Test
+    void acknowledgedProbesKeepTheMarksCurrentAcrossLeaderChanges() {
+        changeGatewayLeaderRepeatedly();
+
+        // A request for the marks would get no response.
+        cluster.cutChannel(backEngine, GATEWAY);
+        cluster.transferLeadershipAndRestartTimeouts(GATEWAY);
+
+        assertThat(buyBack()).isEqualTo("accepted");
+    }
+
+    /** Runs for one correction cycle, in terms that are shorter than the channel's timeout. */
+    private void changeGatewayLeaderRepeatedly() {
+        int termCount = 5;
+        for (int term = 0; term < termCount; term++) {
+            cluster.runFor(CORRECTION_CYCLE.dividedBy(termCount));
+            cluster.transferLeadershipAndRestartTimeouts(GATEWAY);
+        }
+    }
+
     private long sendBuy() {
         return market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 100, "100");
     }

@@ -48,6 +48,7 @@ final class TestCluster {
     private static final class Channel {
         final Queue<byte[]> messages = new ArrayDeque<>();
         boolean isCut;
+        long sentCount;
         long unacknowledgedSinceNs = Long.MAX_VALUE;
 
         boolean isResponsive(long nowNs) {
@@ -154,6 +155,14 @@ final class TestCluster {
             machine.limitOmittedTime(0);
             machine.onLeaderChange();
         });
+    }
+
+    /** Transfers the leadership. As in a real channel, the new leader restarts each timeout that has not expired. */
+    void transferLeadershipAndRestartTimeouts(int group) {
+        Arrays.stream(channels[group])
+                .filter(channel -> !channel.messages.isEmpty() && channel.isResponsive(nowNs))
+                .forEach(channel -> channel.unacknowledgedSinceNs = nowNs);
+        transferLeadership(group);
     }
 
     void cutChannel(int source, int target) {
@@ -301,6 +310,16 @@ final class TestCluster {
         }
 
         @Override
+        public long getSentPosition(int group) {
+            return channels[source][group].sentCount;
+        }
+
+        @Override
+        public long getAcknowledgedPosition(int group) {
+            return getSentPosition(group) - channels[source][group].messages.size();
+        }
+
+        @Override
         public void send(int group, DirectBuffer buffer, int offset, int length) {
             assertThat(length).isLessThanOrEqualTo(MAX_MESSAGE_LENGTH);
             byte[] message = new byte[length];
@@ -310,6 +329,7 @@ final class TestCluster {
             if (isFirstReplica) {
                 Channel channel = channels[source][group];
                 channel.messages.add(message);
+                channel.sentCount++;
                 channel.unacknowledgedSinceNs = Math.min(channel.unacknowledgedSinceNs, nowNs);
             }
         }

@@ -20,4 +20,14 @@ public record ObservedOutbox(Outbox outbox, MessageSink observer) implements Out
     public boolean isFull(int group) {
         return outbox.isFull(group);
     }
+
+    @Override
+    public long getSentPosition(int group) {
+        return outbox.getSentPosition(group);
+    }
+
+    @Override
+    public long getAcknowledgedPosition(int group) {
+        return outbox.getAcknowledgedPosition(group);
+    }
 }

@@ -16,4 +16,14 @@ public interface Outbox extends MessageSink {
      */
     @Override
     boolean isResponsive(int group);
+
+    /** Returns the stream position behind the last message to {@code group}. By default, messages count as acknowledged at once. */
+    default long getSentPosition(int group) {
+        return 0;
+    }
+
+    /** Returns the stream position up to which the log records an acknowledgement of {@code group}. */
+    default long getAcknowledgedPosition(int group) {
+        return getSentPosition(group);
+    }
 }

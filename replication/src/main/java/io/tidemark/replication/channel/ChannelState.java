@@ -78,8 +78,14 @@ public final class ChannelState implements Outbox {
     }
 
     /** Returns the length of the stream sent to {@code group}. */
+    @Override
     public long getSentPosition(int group) {
         return backlogs[group].getEndPosition();
+    }
+
+    @Override
+    public long getAcknowledgedPosition(int group) {
+        return backlogs[group].getStartPosition();
     }
 
     /** Returns the length of the unacknowledged messages to all groups. */
