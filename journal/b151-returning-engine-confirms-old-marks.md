@@ -7,7 +7,7 @@
 **Cause.** The engine responded to the gateway's probe in its first entry. The lead's engine had skipped it, and sent its trades a round trip later.
 
 **Fix.** Before it responds, an engine asks the other engines of its products for their trades (`MarkSync`). If one is silent for 100 ms, it asks the shards instead.
-If they are silent too, it responds after 1.5 s. A gateway accepts only a response to a request of less than 1.9 s ago, because an older one may have waited in a channel.
+If they were silent too, it responded after 1.5 s, which the fix of B222 removed. A gateway accepts only a response to a request of less than 1.9 s ago, because an older one may have waited in a channel.
 
 **A fix that failed.** I first relied on the periodic relays for a silent engine. They only push a running engine's own trades, so an engine that returned after the lead's had stopped never
 got the lead's last trades. The second test below showed it.

@@ -18,6 +18,6 @@ without the probes, so it now bounds their number, at the 16 that the ratio allo
 **Cost.** Each gateway sends each engine a message every 0.9 s. Orders for a stopped engine are refused from the first on, and an engine's return takes one more round trip. A gateway that starts before an engine
 would therefore refuse the first orders, so `cluster start` now also waits for up to 2 s until the channels are empty.
 
-**Limit.** An engine that is cut off from its peer *and* from every shard still computes marks without that peer's trades.
+**Limit.** An engine that is cut off from its peer *and* from every shard still computed marks without that peer's trades. B222 has the fix.
 
 **A mistake.** The audit took the new probe for a message in transit, and then skipped its comparison across groups. `UpgradeTest` showed it. The probe now counts as periodic, like the others.

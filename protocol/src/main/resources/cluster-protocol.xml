@@ -456,13 +456,18 @@
 
   <!-- Gateway to engine, so that a partition leaves a message unacknowledged even if the gateway has no order for that engine. -->
   <sbe:message name="MarkProbe" id="275" sinceVersion="4">
-    <field name="needsResponse" id="1" type="Flag" description="If TRUE, the engine sends all of its marks, and then a MarkProbe"/>
+    <field name="needsResponse" id="1" type="Flag" description="If TRUE, the engine sends all of its marks, and then a MarkProbe with FALSE. TRUE from an engine means that its marks may be outdated"/>
   </sbe:message>
 
   <!-- Engine to the other engines of its products, or to the shards. The response follows the trades and anchors that it may lack. -->
   <sbe:message name="MarkSync" id="371" sinceVersion="4">
     <field name="syncId" id="1" type="int64"/>
     <field name="isResponse" id="2" type="Flag"/>
+  </sbe:message>
+
+  <!-- An engine's leader to its own log, while another engine of its products is silent. -->
+  <sbe:message name="EngineLost" id="379" sinceVersion="4">
+    <field name="engine" id="1" type="int32"/>
   </sbe:message>
 
   <!-- Engine to a shard that it has skipped, behind the trades and anchors: the range of a contract's mark meanwhile. -->

@@ -40,6 +40,8 @@ import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectDecoder;
+import io.tidemark.protocol.wire.EngineLostDecoder;
+import io.tidemark.protocol.wire.EngineLostEncoder;
 import io.tidemark.protocol.wire.FeedProbeDecoder;
 import io.tidemark.protocol.wire.FenceDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -278,13 +280,16 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
+            case EngineLostDecoder.TEMPLATE_ID -> marks.onPeerLoss();
             default -> requests.onCommand(buffer, offset, length);
         }
     }
 
     @Override
     public byte @Nullable [] encodeLossCommand(int group) {
-        return directCancels.encodeLossCommand(group);
+        return marks.isPeerGroup(group)
+                ? Messages.encode(new EngineLostEncoder(), lost -> lost.engine(layout.getIndexInRole(group)))
+                : directCancels.encodeLossCommand(group);
     }
 
     @Override

@@ -318,6 +318,15 @@ final class MarkPublisher {
         }
     }
 
+    /** Returns whether {@code group} is another engine of one of this engine's products. */
+    boolean isPeerGroup(int group) {
+        return feed.listPeerGroups().anyMatch(peer -> peer == group);
+    }
+
+    void onPeerLoss() {
+        sync.onPeerLoss();
+    }
+
     void onMarkSync(int sourceGroup, DirectBuffer buffer, int offset) {
         sync.onMessage(sourceGroup, Messages.wrapDecoder(new MarkSyncDecoder(), buffer, offset));
     }

@@ -5,6 +5,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MarkProbeEncoder;
 import io.tidemark.protocol.wire.MarkSyncDecoder;
 import io.tidemark.protocol.wire.MarkSyncEncoder;
 import io.tidemark.replication.Outbox;
@@ -19,15 +20,16 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Delays the response to a gateway's request for all marks until this engine has the trades of the other engines of its products. A
- * gateway asks after an outage, during which those engines may have skipped this one.
+ * Fetches the trades of the other engines of this engine's products, in rounds. A gateway's request for all marks starts a round, and gets
+ * its response at the end. The loss of such an engine starts one that asks only the shards. A round that times out makes every gateway
+ * request all marks, so that none accepts an order until a round completes.
  */
 final class MarkSync {
     /** After this delay, the shards are asked for the trades of an engine that may have stopped. Orders wait for 250 ms. */
     private static final long RELAY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** An engine that reaches neither that engine nor a shard responds with the marks that it has. */
-    private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(1_500);
+    /** A peer's loss is reported every 0.8 s, so this keeps a mark's age below 2 s. */
+    private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final GroupLayout layout;
     private final MarkFeed feed;
@@ -37,8 +39,13 @@ final class MarkSync {
     private final BitSet awaitedEngineGroups = new BitSet();
     private final BitSet awaitedShardGroups = new BitSet();
     private long syncId;
-    private long startNs;
+    private long relayTimeNs;
     private boolean hasAskedShards;
+    private boolean isInProgress;
+    private boolean hasLostPeer;
+
+    /** A restart of the round does not postpone it. {@code NO_DEADLINE} once the gateways have been notified. */
+    private long expiryNs = StateMachine.NO_DEADLINE;
 
     /** Of the current entry. */
     private boolean hasNewRequest;
@@ -55,6 +62,10 @@ final class MarkSync {
         hasNewRequest = true;
     }
 
+    void onPeerLoss() {
+        hasLostPeer = true;
+    }
+
     void onMessage(int sourceGroup, MarkSyncDecoder message) {
         if (message.isResponse() != Flag.TRUE) {
             feed.updateGroup(sourceGroup, /* isProbeResponse= */ false);
@@ -69,37 +80,30 @@ final class MarkSync {
 
     /** Passes the waiting gateways to {@code responder} once the marks are current. A new request restarts the wait. */
     void endEntry(long nowNs, IntConsumer responder) {
-        if (waitingGateways.isEmpty()) {
-            return;
-        }
         if (hasNewRequest) {
             hasNewRequest = false;
-            hasAskedShards = false;
-            startNs = nowNs;
-            syncId++;
-            sendRequests(feed.listPeerGroups(), awaitedEngineGroups);
+            startRound(nowNs);
         }
-        if (awaitedEngineGroups.isEmpty() || haveShardsResponded() || nowNs - startNs >= TIMEOUT_NS) {
-            waitingGateways.stream().forEach(responder);
-            waitingGateways.clear();
-        } else if (!hasAskedShards && nowNs - startNs >= RELAY_DELAY_NS) {
-            hasAskedShards = true;
-            sendRequests(layout.listGroups(Role.LEDGER), awaitedShardGroups);
+        advanceRound(nowNs, responder);
+        if (hasLostPeer && !isInProgress) {
+            hasLostPeer = false;
+            startRound(nowNs);
+            advanceRound(nowNs, responder);
         }
     }
 
     long getNextDeadlineNs() {
-        return waitingGateways.isEmpty()
-                ? StateMachine.NO_DEADLINE
-                : startNs + (hasAskedShards ? TIMEOUT_NS : RELAY_DELAY_NS);
+        return isInProgress && !hasAskedShards ? Math.min(expiryNs, relayTimeNs) : expiryNs;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         for (BitSet groups : List.of(waitingGateways, awaitedEngineGroups, awaitedShardGroups)) {
             Snapshots.writeBits(output, groups);
         }
-        Snapshots.writeLongs(output, syncId, startNs);
+        Snapshots.writeLongs(output, syncId, relayTimeNs, expiryNs);
         output.writeBoolean(hasAskedShards);
+        output.writeBoolean(isInProgress);
+        output.writeBoolean(hasLostPeer);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -108,25 +112,71 @@ final class MarkSync {
                 Snapshots.readBits(input, groups);
             }
             syncId = input.readLong();
-            startNs = input.readLong();
+            relayTimeNs = input.readLong();
+            expiryNs = input.readLong();
             hasAskedShards = input.readBoolean();
+            isInProgress = input.readBoolean();
+            hasLostPeer = input.readBoolean();
         }
     }
 
-    /** Returns whether a shard has responded, and so has each responsive one, because some may have missed the trades too. */
-    private boolean haveShardsResponded() {
-        return hasAskedShards
-                && awaitedShardGroups.cardinality() < layout.shardCount()
-                && awaitedShardGroups.stream().noneMatch(outbox::isResponsive);
+    private void startRound(long nowNs) {
+        if (!isInProgress) {
+            isInProgress = true;
+            expiryNs = nowNs + TIMEOUT_NS;
+        }
+        hasAskedShards = false;
+        relayTimeNs = waitingGateways.isEmpty() ? nowNs : nowNs + RELAY_DELAY_NS;
+        syncId++;
+        if (waitingGateways.isEmpty()) {
+            feed.listPeerGroups().forEach(awaitedEngineGroups::set);
+        } else {
+            sendRequests(feed.listPeerGroups(), awaitedEngineGroups);
+        }
     }
 
+    private void advanceRound(long nowNs, IntConsumer responder) {
+        if (!isInProgress) {
+            return;
+        }
+        if (awaitedEngineGroups.isEmpty() || haveShardsResponded(nowNs)) {
+            isInProgress = false;
+            expiryNs = StateMachine.NO_DEADLINE;
+            waitingGateways.stream().forEach(responder);
+            waitingGateways.clear();
+            return;
+        }
+        if (!hasAskedShards && nowNs >= relayTimeNs) {
+            hasAskedShards = true;
+            sendRequests(layout.listGroups(Role.LEDGER), awaitedShardGroups);
+        }
+        if (nowNs >= expiryNs) {
+            expiryNs = StateMachine.NO_DEADLINE;
+            MarkProbeEncoder notice = writer.begin(new MarkProbeEncoder()).needsResponse(Flag.TRUE);
+            layout.listGroups(Role.GATEWAY).forEach(group -> writer.send(group, notice));
+        }
+    }
+
+    /**
+     * Returns whether a shard has responded. Until the timeout, so must each responsive one, because some may have missed the trades too.
+     */
+    private boolean haveShardsResponded(long nowNs) {
+        boolean hasTimedOut = nowNs >= expiryNs || expiryNs == StateMachine.NO_DEADLINE;
+        return hasAskedShards
+                && awaitedShardGroups.cardinality() < layout.shardCount()
+                && (hasTimedOut || awaitedShardGroups.stream().noneMatch(outbox::isResponsive));
+    }
+
+    /** Unless a gateway waits, a group that is not responsive gets no request, which bounds its channel. */
     private void sendRequests(IntStream groups, BitSet awaitedGroups) {
         MarkSyncEncoder request =
                 writer.begin(new MarkSyncEncoder()).syncId(syncId).isResponse(Flag.FALSE);
         awaitedGroups.clear();
         groups.forEach(group -> {
             awaitedGroups.set(group);
-            writer.send(group, request);
+            if (!waitingGateways.isEmpty() || outbox.isResponsive(group)) {
+                writer.send(group, request);
+            }
         });
     }
 }

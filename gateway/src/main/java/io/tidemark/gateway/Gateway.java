@@ -598,7 +598,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case ExposureQueryDecoder.TEMPLATE_ID ->
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
             case MarkProbeDecoder.TEMPLATE_ID -> {
-                markProbes.onResponse(sourceGroup);
+                markProbes.onMessage(sourceGroup, wrapDecoder(new MarkProbeDecoder(), buffer, offset));
                 parkedRequests.retryLeaseWaits();
             }
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);

@@ -5,6 +5,8 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.EngineStatusEncoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MarkProbeEncoder;
 import io.tidemark.replication.Outbox;
 import java.io.DataInput;
@@ -104,7 +106,16 @@ final class MarkProbes {
         return unreachableGroups.isEmpty();
     }
 
-    void onResponse(int engineGroup) {
+    /** An engine sets {@code needsResponse} if it may lack trades. It withholds its response to the request until it has them. */
+    void onMessage(int engineGroup, MarkProbeDecoder message) {
+        if (message.needsResponse() != Flag.TRUE) {
+            onResponse(engineGroup);
+        } else if (!awaitedGroups.get(engineGroup)) {
+            sendProbe(engineGroup, /* needsResponse= */ true);
+        }
+    }
+
+    private void onResponse(int engineGroup) {
         if (nowNs - requestTimesNs[engineGroup] >= MAX_AGE_NS) {
             sendProbe(engineGroup, /* needsResponse= */ true);
             return;

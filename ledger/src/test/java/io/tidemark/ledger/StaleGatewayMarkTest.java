@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
@@ -12,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT falls to 80 during a partition. M cannot fund 100 lots of BACK at 100 and their loss against that mark. */
 class StaleGatewayMarkTest {
@@ -134,9 +134,6 @@ class StaleGatewayMarkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B222: an engine does not fetch the last trades of a peer that has stopped",
-            withExceptions = AssertionError.class)
     void engineGetsTheLastTradesOfAPeerThatHasStopped() {
         partitionGroups(leadEngine, backEngine);
         market.openLots("FRONT", 500, "80");
@@ -145,6 +142,32 @@ class StaleGatewayMarkTest {
         cluster.runFor(CORRECTION_CYCLE.multipliedBy(2));
 
         assertThat(cluster.getGateway(GATEWAY).getView().getMark(2)).isEqualTo(Prices.parse("80"));
+    }
+
+    @Test
+    void gatewayTakesNoOrderForAnEngineThatReachesNeitherItsPeerNorAShard() {
+        partitionGroups(leadEngine, backEngine);
+        cluster.layout.listGroups(Role.LEDGER).forEach(shard -> partitionGroups(shard, backEngine));
+        market.openLots("FRONT", 500, "80");
+
+        for (int cycle = 0; cycle < 3; cycle++) {
+            cluster.runFor(CORRECTION_CYCLE.minus(TestExchange.QUIESCENCE_DELAY));
+            assertThat(buyBack()).isEqualTo("rejected engine_unavailable");
+        }
+
+        market.healChannels();
+        assertThat(buyBack()).isEqualTo("rejected insufficient_funds");
+    }
+
+    @Test
+    void engineTakesOrdersThroughoutTheOutageOfItsPeer() {
+        cluster.isolateGroup(leadEngine);
+
+        for (int order = 0; order < 40; order++) {
+            long orderId = market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 1, "100");
+            cluster.runFor(Duration.ofMillis(100));
+            assertThat(market.exchange.getStatus(orderId)).isEqualTo("accepted");
+        }
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.MarkProbeDecoder;
+import io.tidemark.protocol.wire.MarkSyncDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.replication.channel.MessageFrames;
@@ -79,6 +80,7 @@ final class ChannelDigest {
                     FeedProbeDecoder.TEMPLATE_ID,
                     FeedProgressDecoder.TEMPLATE_ID,
                     MarkProbeDecoder.TEMPLATE_ID,
+                    MarkSyncDecoder.TEMPLATE_ID,
                     PeerProbeDecoder.TEMPLATE_ID,
                     PeerReportDecoder.TEMPLATE_ID -> true;
             default -> false;
