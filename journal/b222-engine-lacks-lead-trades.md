@@ -1,9 +1,21 @@
-# B222: an engine that lacks the lead's trades keeps its old marks current
+# B222: an engine that lacked the lead's trades kept its old marks current
 
 **Found by** a tester, a model, with the script `engine_misses_lead_trades`, after the fixes of B122 to B124 and B150 to B152.
 
-**How it shows.** The lead fell to 70 during a short partition of two engines, and its engine then stopped. Orders in the other month passed at the mark 100. So they do if that engine reaches only the gateways.
+**How it showed.** The lead fell to 70 during a short partition of two engines, and its engine then stopped. Orders in the other month passed at the mark 100. So they did if that engine reached only the gateways.
 
-**Cause.** An engine fetches trades only at a gateway's request, and never notices a silent peer.
+**Cause.** An engine fetched trades only at a gateway's request, and never noticed a silent peer. If it reached nobody, it still responded to such a request after 1.5 s.
 
-**Open.** No fix was tried, for lack of time. Engines could probe each other, and fetch from the shards. `StaleGatewayMarkTest.engineGetsTheLastTradesOfAPeerThatHasStopped` is expected to fail.
+**Fix.** The channels already report a silent group every 0.8 s. For another engine of its products, an engine's leader now logs `EngineLost`, and `MarkSync` fetches the trades from the shards.
+If no shard responds within 1 s, the engine tells the gateways to request all marks, and withholds its response until a shard or the peer has responded.
+
+**A fix that failed.** I first let every periodic probe of a gateway start a round among the engines. It passed the tests below and the script's variant `stop`, but its messages in a healthy cluster changed two results of
+`AllocationPolicyTest`: one bound failed, and the expected failure of B102 passed. The loss reports need no message while all engines run.
+
+**Tests.** In `StaleGatewayMarkTest`: `engineGetsTheLastTradesOfAPeerThatHasStopped`, which was expected to fail, and `gatewayTakesNoOrderForAnEngineThatReachesNeitherItsPeerNorAShard`.
+`engineTakesOrdersThroughoutTheOutageOfItsPeer` guards the availability. Their cluster now reports the loss of an engine, as the real channels do.
+
+**Cost.** While an engine is stopped, each shard sends its peers the trades that affect their marks every 0.8 s. An engine that reaches neither that peer nor a shard gets no orders.
+
+**Limits,** from the code and not run. The bound of 2 s holds only for a peer that is silent. One that has lost two replicas counts as lost after about 3 s, and a new leader of the fetching engine restarts the 0.8 s.
+An engine that still hears a peer, but whose own packets reach neither it nor a shard, notices nothing. Trades that reached no shard cannot be fetched.
