@@ -15,4 +15,6 @@ search made more passes. A slow commit leaves slices short and reserves requeste
 **Result.** `benchmarks/run state-machines --rounds 15`, beside the build before B80's closed form on an overloaded machine: a gateway's fastest round took 13.7 µs for an order against 13.9, and the median 18.1 against 17.0.
 The profiles have 27,609 and 27,900 samples. That run also prefetched the held lots for each order, which cost more than it saved, and was removed without a new measurement.
 
+At df911ab, none of three runs at full size overloaded, but their p99 was 38 to 54 ms, where 1ded96d had 11 to 25. So this is only partly fixed.
+
 **Tests.** None of its own. `SteepChainTest` and `LargeHedgeTest` cover the changed paths.
