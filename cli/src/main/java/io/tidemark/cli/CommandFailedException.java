@@ -1,7 +1,7 @@
 package io.tidemark.cli;
 
 /** An operation on valid input failed. The message is shown without a stack trace, and the exit code is 1. */
-public final class CommandFailedException extends RuntimeException {
+public class CommandFailedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public CommandFailedException(String message) {

@@ -190,6 +190,9 @@ public final class ApiClient {
         if (status >= HTTP_INTERNAL_ERROR) {
             throw new IOException(message);
         }
+        if (status == HTTP_UNAUTHORIZED) {
+            throw new InvalidTokenException(message);
+        }
         throw status == HTTP_BAD_REQUEST || status == HTTP_NOT_FOUND
                 ? new InvalidInputException(message)
                 : new CommandFailedException(message);

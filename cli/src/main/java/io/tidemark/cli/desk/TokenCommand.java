@@ -85,8 +85,13 @@ abstract class TokenCommand extends ChangeCommand {
         try {
             client.withToken(token).readJson(formatPath("members", member));
             return true;
-        } catch (CommandFailedException refusal) {
+        } catch (InvalidTokenException refusal) {
             return false;
+        } catch (CommandFailedException | IOException error) {
+            throw new IOException(
+                    "%s was not updated, because the check of the token failed (%s); repeat the command with --key %s"
+                            .formatted(ClusterFiles.USER_CREDENTIALS_FILE, error.getMessage(), key),
+                    error);
         }
     }
 
