@@ -132,6 +132,9 @@ public final class CsvReader {
                             + header.names().size());
                 }
                 rowHandler.run();
+                if (header.separator() == ',') {
+                    SplitNumberCheck.checkRow(row, header.names());
+                }
             }
         } catch (InvalidInputException error) {
             throw createError(file, getLineNumber(), String.valueOf(error.getMessage()));
@@ -174,6 +177,7 @@ public final class CsvReader {
 
         /** Returns the trimmed field, which is valid until the next row. */
         public CharSequence getText() {
+            field.usage = RowBuffer.Usage.TEXT;
             return field;
         }
 
@@ -186,8 +190,9 @@ public final class CsvReader {
             if (isEmpty()) {
                 throw new InvalidInputException(name + " is empty");
             }
+            field.usage = RowBuffer.Usage.NUMBER;
             try {
-                return numberParser.parse(getText(), scale);
+                return numberParser.parse(field, scale);
             } catch (InvalidInputException error) {
                 throw new InvalidInputException(name + " " + error.getMessage(), error);
             }

@@ -46,7 +46,10 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
             end--;
         }
         if (start < end) {
-            getField(index).copyFrom(buffer, start, end - start);
+            Field field = getField(index);
+            field.copyFrom(buffer, start, end - start);
+            field.isQuoted = quoted;
+            field.usage = Usage.IGNORED;
             usedFieldCount = index + 1;
         }
     }
@@ -60,7 +63,16 @@ final class RowBuffer extends AbstractBaseCsvCallbackHandler<RowBuffer> {
         return character == ' ' || character == '\t' || character == '\u00a0';
     }
 
+    /** How the handler of the current row has read a field. */
+    enum Usage {
+        IGNORED,
+        TEXT,
+        NUMBER
+    }
+
     static final class Field implements CharSequence {
+        boolean isQuoted;
+        Usage usage = Usage.IGNORED;
         private char[] characters = new char[0];
         private int length;
 

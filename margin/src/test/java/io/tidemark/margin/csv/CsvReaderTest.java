@@ -87,6 +87,48 @@ class CsvReaderTest {
                 .hasMessageContaining("f.csv:2: value '250.000' is ambiguous");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"250,000", "250,500", "250,500,", "-1,500.25", "$1,500", "1,500,000"})
+    void refusesAnUnquotedGroupedNumberThatEndsInAnIgnoredColumn(String number) {
+        assertThatThrownBy(() -> readRows("name,value,note,author\nx,1,\ny," + number))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("f.csv:3: value")
+                .hasMessageContaining("thousands separator");
+    }
+
+    @Test
+    void refusesAnUnquotedGroupedNumberThatGivesAnotherNumberALeadingZero() throws IOException {
+        Path file = Files.writeString(directory.resolve("f.csv"), "long,short,group\n1,200,\n1,1,007\n1,000,\n");
+
+        assertThatThrownBy(() -> CsvReader.read(
+                        file,
+                        List.of("long", "short", "group"),
+                        csv -> csv.forEachRow(() -> {
+                            csv.getColumn("long").getLong();
+                            csv.getColumn("short").getLong();
+                            csv.getColumn("group").getString();
+                        })))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining("f.csv:4: long '1' and short '000' may be one number");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "name,value,note\nx,250,25",
+                "name,value,note\nx,250,2500",
+                "name,value,note\nx,250,500 lots",
+                "name,value,note\nx,250,\"500\"",
+                "name,value,note\nx,\"250\",500",
+                "name,value,note\nx,250.0,500",
+                "name,value,note,id\nx,250,,500",
+                "id,note,name,value\n1,500,x,250",
+                "name;value;note\nx;250;500"
+            })
+    void acceptsAnIgnoredColumnThatCannotContinueTheNumber(String content) throws IOException {
+        assertThat(readRows(content)).containsExactly("x=250");
+    }
+
     @Test
     void errorsNameTheFileLineAndColumn() {
         Map.of(
