@@ -187,7 +187,9 @@ public final class ClusterAudit {
         } else if (logs.getRestoredGroupCount() == 0) {
             // A trimmed log could hide a withdrawal or a mark that justifies a rejection.
             report.get().checkDeposits();
-            uncheckedPromises.remove(AuditedPromise.DEPOSIT_USABLE);
+            report.get()
+                    .findDepositNote()
+                    .ifPresentOrElse(notes::add, () -> uncheckedPromises.remove(AuditedPromise.DEPOSIT_USABLE));
         }
         return report;
     }

@@ -34,6 +34,7 @@ class AuditVerdictTest extends ScriptedTest {
                 .addContract("C0", "P", 0, "10", "0.01", "100", "50", "150", "0", 1)
                 .addContract("C1", "P", 1, "10", "0.01", "100", "50", "150", "0", 1)
                 .addContract("LARGE", "Q", 0, "60000000", "0.01", "100", "50", "150", "0", 1)
+                .addContract("C2", "Q", 0, "100000", "0.01", "100", "50", "150", "0", 1)
                 .addMember("M0", "1000000")
                 .addMember("M1", "1000000")
                 .addAccount("A0", "M0", 0, "")
@@ -90,6 +91,24 @@ class AuditVerdictTest extends ScriptedTest {
                         1,sent,new,A0,M0,,1,,LARGE,buy,open,1,100,,,day,1,
                         2,received,rejected,A0,M0,,1,,LARGE,buy,open,1,100,,insufficient_funds,day,1,9000000000
                         """)).hasMessageContaining("could not be judged");
+    }
+
+    @Test
+    void depositIsNotReportedAsUsableIfAnOrderThatNeedsItGetsCreditUnavailable() throws IOException {
+        assertSucceeds(createDeposit("100"));
+
+        // The order needs 1,000,100.00. Without a sequence number, its reject need not be in the logs.
+        AuditReport report = runAudit("""
+                1,sent,deposit,,M0,,1,,,,,,,100,,,1,
+                2,received,deposited,,M0,,1,,,,,,,100,,,1,
+                5000000,sent,new,A0,M0,,1,,C2,buy,open,1,100.01,,,day,5000000,
+                5000001,received,rejected,A0,M0,,1,,C2,buy,open,1,100.01,,credit_unavailable,day,5000000,100.01
+                """);
+
+        assertThat(report.falseRejects().orElseThrow().getTotal().falseRejectCount())
+                .isOne();
+        assertThat(report.uncheckedPromises()).containsExactly(AuditedPromise.DEPOSIT_USABLE);
+        assertThat(report.notes()).anyMatch(note -> note.contains("order 1 of account A0"));
     }
 
     private void tradeSecondContract(String price) {

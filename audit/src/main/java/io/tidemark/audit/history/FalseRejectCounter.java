@@ -58,6 +58,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     long prefetchSum;
 
     private @Nullable HistoryRow firstUnusableDepositReject;
+    private @Nullable HistoryRow firstUnavailableDepositReject;
 
     /** A row, and its effect on the ideal exchange, which is null until a sent row is answered. */
     private static final class Step {
@@ -211,7 +212,10 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                             counters.falseRejectCount + falseCancelCounts[member],
                             counters.contendedRejectCount));
         }
-        return Optional.of(new FalseRejectReport(countsByMember, Optional.ofNullable(firstUnusableDepositReject)));
+        return Optional.of(new FalseRejectReport(
+                countsByMember,
+                Optional.ofNullable(firstUnusableDepositReject),
+                Optional.ofNullable(firstUnavailableDepositReject)));
     }
 
     /** Changes only the state of the row's account, or for a transfer that of its member. */
@@ -435,6 +439,11 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                 case DEPOSIT_UNUSABLE -> {
                     getCounters(order.account).falseRejectCount++;
                     firstUnusableDepositReject = Objects.requireNonNullElse(firstUnusableDepositReject, rejection);
+                }
+                case DEPOSIT_UNAVAILABLE -> {
+                    getCounters(order.account).falseRejectCount++;
+                    firstUnavailableDepositReject =
+                            Objects.requireNonNullElse(firstUnavailableDepositReject, rejection);
                 }
                 case CONTENDED -> getCounters(order.account).contendedRejectCount++;
                 case JUSTIFIED -> {}

@@ -20,7 +20,10 @@ final class RejectReview {
         FALSE,
 
         /** A false reject that also shows that a deposit was not usable in time. */
-        DEPOSIT_UNUSABLE
+        DEPOSIT_UNUSABLE,
+
+        /** The same, unless the gateway was cut off or the shard had no majority, which a history does not show. */
+        DEPOSIT_UNAVAILABLE
     }
 
     /** These reasons follow an operator's decision, which a history does not show. */
@@ -108,10 +111,14 @@ final class RejectReview {
         if (!fittedThroughout) {
             return Verdict.CONTENDED;
         }
-        boolean deniesFunds =
-                rejection.reason() == Reason.INSUFFICIENT_FUNDS || rejection.reason() == Reason.MARGIN_CALL;
-        return deniesFunds && exchange.needsOverdueDeposit(order.account, addedCents, request.timeUs())
-                ? Verdict.DEPOSIT_UNUSABLE
+        Verdict depositVerdict = switch (rejection.reason()) {
+            case INSUFFICIENT_FUNDS, MARGIN_CALL -> Verdict.DEPOSIT_UNUSABLE;
+            case CREDIT_UNAVAILABLE -> Verdict.DEPOSIT_UNAVAILABLE;
+            default -> Verdict.FALSE;
+        };
+        return depositVerdict != Verdict.FALSE
+                        && exchange.needsOverdueDeposit(order.account, addedCents, request.timeUs())
+                ? depositVerdict
                 : Verdict.FALSE;
     }
 
