@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resent request is applied if it is new, ignored if it has been answered, and refused if that is unknown. */
 class FixResentRequestTest extends GatewayFixture {
@@ -220,6 +221,58 @@ class FixResentRequestTest extends GatewayFixture {
         next.sendOrder("last", 1, "100");
 
         expectOnlyAccepts(next, "queued", "last");
+    }
+
+    /** The Logon has the expected number, so the gateway learns of the restart only after it has applied the early request. */
+    @ParameterizedTest
+    @ValueSource(strings = {"F|11=early|41=queued|55=MINI|54=1|", "G|11=early|41=queued" + TERMS, "q|11=early|530=7|"})
+    void queuedOrderIsRefusedIfItsCancelHasOvertakenIt(String earlyRequest) {
+        settleDay();
+        String queueTime = trader.formatTime(0);
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendMessage(earlyRequest.substring(0, 1), earlyRequest.substring(2));
+        next.sendMessage("2", "7=1|16=0|");
+        next.readMessages();
+
+        next.resendOrder(1, "queued", queueTime);
+        next.sendGapFill(2, next.nextSeqNum);
+        next.sendOrder("last", 1, "100");
+
+        next.expectMessages("35=j|379=queued", "150=0|11=last");
+    }
+
+    @Test
+    void massCancelOfTheOldSequenceRefusesNoQueuedOrder() {
+        FixTestConnection previous = trader.reconnect().sendLogon("");
+        previous.sendMessage("q", "11=all|530=7|");
+        previous.disconnect();
+        advanceTime(Duration.ofMillis(1));
+        settleDay();
+
+        FixTestConnection next = previous.reconnect().sendLogon("");
+        next.sendMessage("2", "7=1|16=0|");
+        next.resendOrder(1, "queued", next.formatTime(0));
+
+        expectOnlyAccepts(next, "queued");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B290: an order behind a restart's Logon with the expected number precedes the queued orders",
+            withExceptions = AssertionError.class)
+    void restartAtTheExpectedNumberAppliesAnEarlyOrderAfterTheQueuedOne() {
+        settleDay();
+        String time = trader.formatTime(0);
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        long earlySeqNum = next.nextSeqNum;
+
+        next.sendOrder("early", 1, "100");
+        next.sendMessage("2", "7=1|16=0|");
+        next.resendOrder(1, "queued", time);
+        next.sendGapFill(2, earlySeqNum);
+        next.resendOrder(earlySeqNum, "early", time);
+
+        expectOnlyAccepts(next, "queued", "early");
     }
 
     /** All orders have the same time, so only their numbers tell which were applied. */

@@ -33,6 +33,10 @@ final class AppliedRequests {
     private int rangeCount;
     private boolean isLastRangeOpen;
 
+    // Of the latest cancel, replace or mass cancel that may refer to an order which the gateway has not received.
+    private long cancelSeqNum;
+    private long cancelTimeUs = FixSession.NO_TIME;
+
     /** {@code cutoffListener} gets the time of a range that is merged before a rewound sequence has passed it again. */
     AppliedRequests(LongConsumer cutoffListener) {
         this.cutoffListener = cutoffListener;
@@ -45,6 +49,18 @@ final class AppliedRequests {
         Range range = ranges.get(rangeCount - 1);
         range.lastSeqNum = seqNum;
         range.lastTimeUs = Math.max(range.lastTimeUs, timeUs);
+    }
+
+    /** Call this if the request that was added last may refer to an order which the gateway has not received. */
+    void recordUnmatchedCancel() {
+        Range range = ranges.get(rangeCount - 1);
+        cancelSeqNum = range.lastSeqNum;
+        cancelTimeUs = range.lastTimeUs;
+    }
+
+    /** Returns whether such a request has overtaken the resent order with {@code seqNum} and {@code timeUs}. */
+    boolean isOvertakenByCancel(long seqNum, long timeUs) {
+        return seqNum < cancelSeqNum && timeUs <= cancelTimeUs;
     }
 
     void closeRange() {
@@ -78,7 +94,7 @@ final class AppliedRequests {
                 ranges.subList(0, rangeCount),
                 range -> Snapshots.writeLongs(output, range.firstSeqNum, range.lastSeqNum, range.lastTimeUs));
         output.writeBoolean(isLastRangeOpen);
-        output.writeLong(mergedTimeUs);
+        Snapshots.writeLongs(output, mergedTimeUs, cancelSeqNum, cancelTimeUs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -88,6 +104,8 @@ final class AppliedRequests {
         });
         isLastRangeOpen = input.readBoolean();
         mergedTimeUs = input.readLong();
+        cancelSeqNum = input.readLong();
+        cancelTimeUs = input.readLong();
     }
 
     private void openRange(long firstSeqNum) {

@@ -254,7 +254,10 @@ final class FixSessionProtocol {
         }
     }
 
-    /** Returns false for a resent request that may have been applied before, under another number or in a lost history. */
+    /**
+     * Returns false for a resent request that may have been applied before, under another number or in a lost history, and for a
+     * resent order whose cancel may have been.
+     */
     private boolean admitRequest(FixSession session, InboundMessage request) throws InvalidFieldException {
         AppliedRequests applied = session.appliedRequests;
         long seqNum = session.inbound.getExpectedSeqNum() - 1;
@@ -268,7 +271,17 @@ final class FixSessionProtocol {
         }
         if (!isResent || timeUs > session.resendCutoffTimeUs) {
             applied.addRequest(seqNum, timeUs);
-            return true;
+            boolean isOvertaken = isResent
+                    && request.getType() == FIX44MsgTypes.NewOrderSingle
+                    && applied.isOvertakenByCancel(seqNum, timeUs);
+            if (isOvertaken) {
+                rejectType(
+                        session,
+                        request,
+                        BusinessRejectReasonValues.Other,
+                        "a cancel or replace with a higher MsgSeqNum was applied first and may refer to this order, so it is not entered");
+            }
+            return !isOvertaken;
         }
         boolean wasApplied = timeUs <= applied.mergedTimeUs
                 && (applied.mergedTimeUs - timeUs > MAX_CLOCK_STEP_US

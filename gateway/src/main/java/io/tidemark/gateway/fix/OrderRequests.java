@@ -149,6 +149,9 @@ final class OrderRequests {
                 && (readTimeInForce(message) != TimeInForce.DAY
                         || UnsupportedFields.findTag(message) != UnsupportedFields.NO_TAG);
         FixOrder order = session.orders.findByClOrdId(origClOrdId);
+        if (order == null || (order.hasEnded() && order.tradingDay != archive.getTradingDay())) {
+            session.appliedRequests.recordUnmatchedCancel();
+        }
 
         if (order == null && archive.mayContainId(session, origClOrdId)) {
             rejectEvictedId(session, message, FIX44Tags.OrigClOrdID);
@@ -209,6 +212,7 @@ final class OrderRequests {
         } else if (hasAccount && account == ReferenceData.NOT_FOUND) {
             reason = Reason.UNKNOWN_ACCOUNT;
         } else {
+            session.appliedRequests.recordUnmatchedCancel();
             session.massCancels.put(++massCancelCount, new FixSession.MassCancel(clOrdId.toString(), type));
             actions.add(new FixAction.CancelOrders(
                     session.clientId, massCancelCount, session.member, account, contract, side));
