@@ -11,4 +11,4 @@
 **Tests.** `MemberClientTest.cancelOfASentOrderPassesTheOrdersThatWaitForTheWindow` failed without the fix. The test of the mass cancel guards its order only; nothing tests its delay.
 `overloadRefusesTheOrdersAheadOfACancelButNoFirstClose` now cancels a waiting order, so that its cancel still follows the flood. Its assertions are unchanged.
 
-**Cost.** A map entry for each new order while it is in the backlog. A replace still waits behind the window, even one that only reduces its order.
+**Cost.** A map entry for each new order while it is in the backlog. [B292](b292-reducing-replace-waits-in-client.md) extends this to reducing replaces.

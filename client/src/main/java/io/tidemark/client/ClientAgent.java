@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.Reason;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -116,13 +117,20 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     CompletableFuture<OrderEvent> submitNewOrder(int gateway, Order order, PendingRequests.Sender sender) {
         var request = orderRequests.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
-        return submitToGateway(gateway, request, order);
+        submit(new Submission(
+                request.response, unused -> backlogsByGateway.get(gateway).addNewOrder(request, order), newOrderQuota));
+        return request.response;
     }
 
-    /** Submits a cancel or a replace, whose response waits for the order's engine. */
-    CompletableFuture<OrderEvent> submitOrderChange(
-            Directory.Account account, long orderId, PendingRequests.Sender sender) {
-        return submitToGateway(account.gateway(), createOrderChange(account, orderId, sender), null);
+    CompletableFuture<OrderEvent> submitReplace(
+            Directory.Account account, long orderId, long quantity, BigDecimal price, PendingRequests.Sender sender) {
+        var request = createOrderChange(account, orderId, sender);
+        Consumer<ClientCore> action = unused -> {
+            boolean isReduction = liveOrders.recordReplace(account.name(), orderId, quantity, price);
+            backlogsByGateway.get(account.gateway()).addReplace(request, account.name(), orderId, isReduction);
+        };
+        submit(new Submission(request.response, action, commandQuota));
+        return request.response;
     }
 
     CompletableFuture<OrderEvent> submitCancel(Directory.Account account, long orderId, PendingRequests.Sender sender) {
@@ -134,6 +142,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         return request.response;
     }
 
+    /** Creates a cancel or a replace, whose response waits for the order's engine. */
     private PendingRequests<OrderEvent>.Request createOrderChange(
             Directory.Account account, long orderId, PendingRequests.Sender sender) {
         var expiry = createTimeout(requestTimeout, () -> describeAwaitedGroup(account, orderId));
@@ -319,15 +328,6 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     private <T> CompletableFuture<T> submitRequest(PendingRequests<T>.Request request, Semaphore quota) {
         submit(new Submission(request.response, request::sendTo, quota));
-        return request.response;
-    }
-
-    private <T> CompletableFuture<T> submitToGateway(
-            int gateway, PendingRequests<T>.Request request, @Nullable Order newOrder) {
-        submit(new Submission(
-                request.response,
-                unused -> backlogsByGateway.get(gateway).addRequest(request, newOrder),
-                newOrder == null ? commandQuota : newOrderQuota));
         return request.response;
     }
 

@@ -10,11 +10,13 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names, and reloads the directory on a miss, since contracts, members and accounts can be added. Thread-safe. */
@@ -62,10 +64,29 @@ final class DirectoryCache {
         int group = directory.getLayout().getShardGroup(LedgerRequest.AUTHORITY_SHARD);
         Set<Endpoint> endpoints = new LinkedHashSet<>(directory.getReplicas(group));
         // The eligible replica may have moved to another host, whose address the others know.
-        endpoints.addAll(
-                NodeProbe.fetchDirectory(config, List.copyOf(endpoints), status -> true, /* omitsAccounts= */ true)
-                        .getReplicas(group));
+        endpoints.addAll(fetchAddresses(List.copyOf(endpoints)).getReplicas(group));
         addDirectory(NodeProbe.fetchDirectory(config, List.copyOf(endpoints), isEligible, omitsAccounts));
+    }
+
+    /** A member's client has no connection to the shard, so all of {@code replicas} may have moved unnoticed. Gateway 0 is tracked. */
+    private Directory fetchAddresses(List<Endpoint> replicas) throws IOException {
+        try {
+            return NodeProbe.fetchDirectory(config, replicas, status -> true, /* omitsAccounts= */ true);
+        } catch (ConnectException unreachable) {
+            List<Endpoint> others = Stream.concat(directory.getReplicas(0).stream(), config.seeds().stream())
+                    .distinct()
+                    .filter(endpoint -> !replicas.contains(endpoint))
+                    .toList();
+            try {
+                Directory current = NodeProbe.fetchDirectory(config, others, status -> true, /* omitsAccounts= */ true);
+                if (!current.getNodes().containsAll(replicas)) {
+                    return current;
+                }
+            } catch (IOException error) {
+                unreachable.addSuppressed(error);
+            }
+            throw unreachable;
+        }
     }
 
     private <T> @Nullable T findOrReload(Function<Directory, @Nullable T> lookup) {

@@ -11,14 +11,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests to one gateway that have no request id yet, because a new order among them waits for the {@link SendWindow}. They keep
- * their order, except that a cancel passes other orders. Only the I/O thread may call.
+ * their order, except that a cancel or a reducing replace passes other orders. Only the I/O thread may call.
  */
 final class GatewayBacklog {
     /** After this time an order is sent in any case, so that a gateway which has reported no overload sees the whole load. */
     private static final Duration MAX_WAIT = Duration.ofSeconds(3);
 
     private record Entry(
-            PendingRequests<?>.Request request, @Nullable Order newOrder) {}
+            PendingRequests<?>.Request request,
+            @Nullable Order newOrder,
+            @Nullable OrderKey replacedOrder) {}
 
     private record OrderKey(String account, long orderId) {
         OrderKey(Order order) {
@@ -30,6 +32,9 @@ final class GatewayBacklog {
 
     /** The number of new orders among the entries with each key. */
     private final Map<OrderKey, Integer> waitingOrderCounts = new HashMap<>();
+
+    /** The number of replaces among the entries with each key. */
+    private final Map<OrderKey, Integer> waitingReplaceCounts = new HashMap<>();
 
     private final SendWindow window = new SendWindow(System.nanoTime());
     private final ClientCore core;
@@ -55,24 +60,24 @@ final class GatewayBacklog {
         return window;
     }
 
-    /** {@code newOrder} is null for any other request. New orders leave room for those. */
-    void addRequest(PendingRequests<?>.Request request, @Nullable Order newOrder) {
-        long waitingCount = entries.size() + core.getNextRequestId(gateway) - core.getAppliedRequestId(gateway);
-        if (!entries.isEmpty() && waitingCount >= (newOrder == null ? 2L * capacity : capacity)) {
-            request.response.completeExceptionally(capacityError);
+    void addNewOrder(PendingRequests<?>.Request request, Order order) {
+        addEntry(new Entry(request, order, /* replacedOrder= */ null));
+    }
+
+    /** A reduction passes the waiting orders as a cancel does, but no earlier replace of its own order. */
+    void addReplace(PendingRequests<?>.Request request, String account, long orderId, boolean isReduction) {
+        var key = new OrderKey(account, orderId);
+        if (isReduction && !waitingReplaceCounts.containsKey(key)) {
+            request.sendTo(core);
         } else {
-            entries.add(new Entry(request, newOrder));
-            if (newOrder != null) {
-                waitingOrderCounts.merge(new OrderKey(newOrder), 1, Integer::sum);
-            }
-            sendDueRequests();
+            addEntry(new Entry(request, /* newOrder= */ null, key));
         }
     }
 
     /** The orders in the window may be waiting for credit, which a cancel must not. So it waits only behind its own order. */
     void addCancel(PendingRequests<?>.Request request, String account, long orderId) {
         if (waitingOrderCounts.containsKey(new OrderKey(account, orderId))) {
-            addRequest(request, /* newOrder= */ null);
+            addEntry(new Entry(request, /* newOrder= */ null, /* replacedOrder= */ null));
         } else {
             request.sendTo(core);
         }
@@ -80,7 +85,7 @@ final class GatewayBacklog {
 
     /** A mass cancel covers the earlier orders, so it ends their wait. */
     void addMassCancel(PendingRequests<?>.Request request) {
-        addRequest(request, /* newOrder= */ null);
+        addEntry(new Entry(request, /* newOrder= */ null, /* replacedOrder= */ null));
         sendAllRequests();
     }
 
@@ -118,12 +123,34 @@ final class GatewayBacklog {
         }
     }
 
+    /** New orders leave room for the other requests. */
+    private void addEntry(Entry entry) {
+        long waitingCount = entries.size() + core.getNextRequestId(gateway) - core.getAppliedRequestId(gateway);
+        if (!entries.isEmpty() && waitingCount >= (entry.newOrder() == null ? 2L * capacity : capacity)) {
+            entry.request().response.completeExceptionally(capacityError);
+        } else {
+            entries.add(entry);
+            updateCounts(entry, 1);
+            sendDueRequests();
+        }
+    }
+
     private Entry removeFirst() {
         Entry entry = entries.remove();
-        if (entry.newOrder() != null) {
-            waitingOrderCounts.computeIfPresent(
-                    new OrderKey(entry.newOrder()), (key, count) -> count == 1 ? null : count - 1);
-        }
+        updateCounts(entry, -1);
         return entry;
+    }
+
+    private void updateCounts(Entry entry, int change) {
+        if (entry.newOrder() != null) {
+            waitingOrderCounts.merge(new OrderKey(entry.newOrder()), change, GatewayBacklog::addCounts);
+        } else if (entry.replacedOrder() != null) {
+            waitingReplaceCounts.merge(entry.replacedOrder(), change, GatewayBacklog::addCounts);
+        }
+    }
+
+    /** Returns null for a sum of 0, which removes the key. */
+    private static @Nullable Integer addCounts(int count, int change) {
+        return count + change == 0 ? null : count + change;
     }
 }

@@ -1,32 +1,63 @@
 package io.tidemark.client;
 
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The contracts of the live orders that the events have shown. Only the I/O thread may call. */
+/** The live orders that the events have shown. Only the I/O thread may call. */
 final class LiveOrders {
     private record Key(String account, long orderId) {}
 
-    private record LiveOrder(@Nullable String contract, long quantity, long filledQuantity) {}
+    private record Terms(long quantity, @Nullable BigDecimal price) {
+        boolean isReductionOf(Terms earlier) {
+            return quantity < earlier.quantity
+                    && price != null
+                    && earlier.price != null
+                    && price.compareTo(earlier.price) == 0;
+        }
+    }
+
+    /** {@code requestedTerms} are those of this client's latest replace, which may be unanswered. */
+    private record LiveOrder(
+            @Nullable String contract,
+            Terms terms,
+            @Nullable Terms requestedTerms,
+            long filledQuantity) {}
 
     private final Map<Key, LiveOrder> orders = new HashMap<>();
 
     void applyEvent(OrderEvent event) {
         var key = new Key(event.account(), event.orderId());
         switch (event.type()) {
-            case ACCEPTED -> orders.put(key, new LiveOrder(event.contract(), event.quantity(), 0));
+            case ACCEPTED ->
+                orders.put(key, new LiveOrder(event.contract(), new Terms(event.quantity(), event.price()), null, 0));
             case REPLACED ->
                 orders.computeIfPresent(
-                        key, (unused, order) -> retainIfLive(order, event.quantity(), order.filledQuantity()));
+                        key,
+                        (unused, order) -> retainIfLive(
+                                order, new Terms(event.quantity(), event.price()), order.filledQuantity()));
             case FILLED ->
                 orders.computeIfPresent(
                         key,
                         (unused, order) ->
-                                retainIfLive(order, order.quantity(), order.filledQuantity() + event.quantity()));
+                                retainIfLive(order, order.terms(), order.filledQuantity() + event.quantity()));
             case CANCELLED -> orders.remove(key);
             default -> {}
         }
+    }
+
+    /** Records a replace, and returns whether it only lowers the quantity, whatever the response to the previous one is. */
+    boolean recordReplace(String account, long orderId, long quantity, BigDecimal price) {
+        var key = new Key(account, orderId);
+        LiveOrder order = orders.get(key);
+        if (order == null) {
+            return false;
+        }
+        var terms = new Terms(quantity, price);
+        orders.put(key, new LiveOrder(order.contract(), order.terms(), terms, order.filledQuantity()));
+        return terms.isReductionOf(order.terms())
+                && (order.requestedTerms() == null || terms.isReductionOf(order.requestedTerms()));
     }
 
     /** After a gap in the events, any order may have ended. */
@@ -40,7 +71,9 @@ final class LiveOrders {
         return order == null ? null : order.contract();
     }
 
-    private static @Nullable LiveOrder retainIfLive(LiveOrder order, long quantity, long filledQuantity) {
-        return filledQuantity < quantity ? new LiveOrder(order.contract(), quantity, filledQuantity) : null;
+    private static @Nullable LiveOrder retainIfLive(LiveOrder order, Terms terms, long filledQuantity) {
+        return filledQuantity < terms.quantity()
+                ? new LiveOrder(order.contract(), terms, order.requestedTerms(), filledQuantity)
+                : null;
     }
 }

@@ -82,9 +82,11 @@ public final class MemberClient implements AutoCloseable {
             String accountName, long orderId, long quantity, BigDecimal price) {
         Directory.Account account = resolveTradingAccount(accountName);
         long wirePrice = WireDecimals.encodePrice(price);
-        return agent.submitOrderChange(
+        return agent.submitReplace(
                 account,
                 orderId,
+                quantity,
+                price,
                 core -> core.sendReplace(account.gateway(), account.index(), orderId, quantity, wirePrice));
     }
 

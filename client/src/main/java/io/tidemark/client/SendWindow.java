@@ -35,8 +35,10 @@ final class SendWindow {
 
     private record Position(String account, String contract, Side side) {}
 
+    private record Close(long requestId, long quantity) {}
+
     /** The latest possible close of each position that has passed a full window. */
-    private final Map<Position, Long> requestIdsByPosition = new HashMap<>();
+    private final Map<Position, Close> closesByPosition = new HashMap<>();
 
     private long overloadEndNs;
     private long periodEndNs;
@@ -58,7 +60,7 @@ final class SendWindow {
     /** Notes an {@code overloaded} rejection that has taken {@code delayNs}. */
     void recordRejection(long delayNs, long nowNs) {
         if (!isOverloaded(nowNs)) {
-            requestIdsByPosition.clear();
+            closesByPosition.clear();
         }
         if (isOverloaded(nowNs) || delayNs >= MIN_REJECTION_DELAY_NS) {
             overloadEndNs = nowNs + OVERLOAD_TIMEOUT_NS;
@@ -67,7 +69,7 @@ final class SendWindow {
 
     /**
      * Decides on {@code order}, which would get {@code requestId} while the gateway has applied the requests below {@code appliedId}. As
-     * at the gateway, one close of each position passes an overload at a time.
+     * at the gateway, one close of each position passes an overload at a time. So does a smaller one, since the position may not cover the first.
      */
     Decision decideOrder(Order order, long requestId, long appliedId, long nowNs) {
         advancePeriod(nowNs);
@@ -83,12 +85,15 @@ final class SendWindow {
             return Decision.REFUSE;
         }
         var position = new Position(order.account(), order.contract(), order.side());
-        Long earlierId = requestIdsByPosition.get(position);
+        Close earlier = closesByPosition.get(position);
         // An order that found the queue full has left its id to this one.
-        if (earlierId != null && earlierId >= appliedId && earlierId != requestId) {
+        if (earlier != null
+                && earlier.requestId() >= appliedId
+                && earlier.requestId() != requestId
+                && earlier.quantity() <= order.quantity()) {
             return Decision.REFUSE;
         }
-        requestIdsByPosition.put(position, requestId);
+        closesByPosition.put(position, new Close(requestId, order.quantity()));
         return Decision.SEND;
     }
 

@@ -8,6 +8,7 @@ import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.core.SessionRefusedException;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.CancelRequest;
@@ -21,6 +22,7 @@ import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReplaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestResultEncoder;
 import io.tidemark.protocol.wire.ResumeGapEncoder;
@@ -45,6 +47,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
@@ -243,6 +246,18 @@ class MemberClientTest {
     }
 
     @Test
+    void newAccountIsResolvedAfterAllReplicasOfTheShardHaveMoved() throws Exception {
+        group.moveShard();
+        connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(5)));
+        group.moveShard();
+        group.accountNames.add("A2");
+
+        var unused = client.cancelOrder("A2", 1);
+
+        assertThat(client.getDirectory().findAccount("A2")).isNotNull();
+    }
+
+    @Test
     void queryBeyondTheFrameLimitFailsWithoutBeingSent() throws Exception {
         connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
 
@@ -379,6 +394,40 @@ class MemberClientTest {
         var unusedResponse = client.cancelOrder("A1", 2);
 
         assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+    }
+
+    @Test
+    void reducingReplacePassesTheOrdersThatWaitForTheWindow() throws Exception {
+        connectWithRestingOrderAndFlood();
+
+        var unused = client.replaceOrder("A1", 1, 9, BigDecimal.ONE);
+
+        assertThat(listOrderIdsBefore(ReplaceOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+    }
+
+    /** Each case has the quantity and the price of two replaces, and the number of them that cannot add a trade. */
+    @ParameterizedTest
+    @CsvSource({"11, 1, 9, 1, 0", "9, 2, 8, 1, 0", "5, 1, 7, 1, 1", "5, 1, 4, 1, 2"})
+    void replaceThatMayAddATradeStaysBehindTheWaitingOrders(
+            long firstQuantity, BigDecimal firstPrice, long secondQuantity, BigDecimal secondPrice, int expectedCount)
+            throws Exception {
+        connectWithRestingOrderAndFlood();
+
+        var unusedResponses = List.of(
+                client.replaceOrder("A1", 1, firstQuantity, firstPrice),
+                client.replaceOrder("A1", 1, secondQuantity, secondPrice),
+                client.cancelAllOrders("A1"));
+
+        List<Integer> templateIds = new ArrayList<>();
+        while (!templateIds.contains(MassCancelDecoder.TEMPLATE_ID)) {
+            UnsafeBuffer batch = leader.skipToFrame(RequestBatchDecoder.TEMPLATE_ID);
+            for (int offset = 0; offset < batch.capacity(); offset += Messages.getFixedLength(batch, offset)) {
+                templateIds.add(Messages.getTemplateId(batch, offset));
+            }
+        }
+        assertThat(templateIds.subList(0, templateIds.lastIndexOf(NewOrderDecoder.TEMPLATE_ID)))
+                .filteredOn(templateId -> templateId == ReplaceOrderDecoder.TEMPLATE_ID)
+                .hasSize(expectedCount);
     }
 
     @Test
@@ -561,6 +610,19 @@ class MemberClientTest {
                 opened -> opened.nextRequestId(clientId).nextPosition(FIRST_POSITION));
         client = connection.get();
         return open;
+    }
+
+    /** Order 1 has 10 lots at a price of 1. */
+    private void connectWithRestingOrderAndFlood() throws Exception {
+        connectClient(group.createConfig());
+        leader.sendEvent(
+                FIRST_POSITION + 1,
+                event -> event.eventType(EventType.ACCEPTED)
+                        .orderId(1)
+                        .quantity(10)
+                        .price(Prices.ONE));
+        events.take();
+        var unusedFlood = placeOrders(2, FLOOD_ORDER_COUNT, Effect.OPEN);
     }
 
     private CompletableFuture<OrderEvent> placeAndExpectOrder(long orderId) throws InterruptedException {

@@ -7,6 +7,8 @@ import io.tidemark.protocol.wire.DirectoryEncoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
 
 /** Three scripted nodes that serve as every group of a cluster with one member and one contract. */
 final class ScriptedGroup implements AutoCloseable {
@@ -17,6 +19,9 @@ final class ScriptedGroup implements AutoCloseable {
 
     private final List<ScriptedNode> nodes =
             new CopyOnWriteArrayList<>(List.of(firstLeader, secondLeader, thirdLeader));
+
+    /** The only address of the shard's replicas, once they have left the three nodes. */
+    private volatile @Nullable ScriptedNode shardNode;
 
     ScriptedGroup() throws IOException {
         firstLeader.becomeLeader(1);
@@ -33,6 +38,13 @@ final class ScriptedGroup implements AutoCloseable {
         return replacement;
     }
 
+    void moveShard() throws IOException {
+        var replacement = new ScriptedNode(this::writeDirectory);
+        replacement.becomeLeader(1);
+        CloseHelper.close(shardNode);
+        shardNode = replacement;
+    }
+
     /** Returns a further node that serves the directory. The caller closes it. */
     ScriptedNode createSeed() throws IOException {
         return new ScriptedNode(this::writeDirectory);
@@ -46,12 +58,14 @@ final class ScriptedGroup implements AutoCloseable {
     @Override
     public void close() {
         nodes.forEach(ScriptedNode::close);
+        CloseHelper.close(shardNode);
     }
 
     private void writeDirectory(DirectoryEncoder directory) {
         var addresses = directory.gatewayCount(1).engineCount(1).shardCount(1).nodesCount(9);
         for (int node = 0; node < 9; node++) {
-            Endpoint endpoint = nodes.get(node % 3).getEndpoint();
+            ScriptedNode shard = shardNode;
+            Endpoint endpoint = (node >= 6 && shard != null ? shard : nodes.get(node % 3)).getEndpoint();
             addresses.next().port(endpoint.port()).host(endpoint.host());
         }
         directory.contractsCount(1).next().tickSize(Prices.ONE).name("ESZ");

@@ -52,6 +52,18 @@ class SendWindowTest {
                 .isEqualTo(Decision.SEND);
     }
 
+    /** The position covers only the second order, so the first one opens. */
+    @Test
+    void closePassesBehindALargerAutomaticOrder() {
+        window.recordRejection(SLOW_NS, 0);
+        Order large = Order.createMarket("A1", 2, "ESZ", Side.BUY, 100).withEffect(Effect.AUTO);
+
+        assertThat(window.decideOrder(large, 2_000, 0, 0)).isEqualTo(Decision.SEND);
+        assertThat(window.decideOrder(CLOSE, 2_001, 0, 0)).isEqualTo(Decision.SEND);
+        assertThat(window.decideOrder(large, 2_002, 0, 0)).isEqualTo(Decision.REFUSE);
+        assertThat(window.decideOrder(CLOSE, 2_002, 0, 0)).isEqualTo(Decision.REFUSE);
+    }
+
     @Test
     void nextCloseOfAPositionPassesOnceThePreviousIsApplied() {
         window.recordRejection(SLOW_NS, 0);
