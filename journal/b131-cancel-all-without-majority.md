@@ -8,7 +8,13 @@ Found by a tester, a model. B22's fix made the last replica of a gateway refuse 
 **Fix, for the Java client.** A new client whose seeds were all in that group could not connect. Accepting its logon would also accept a replaced token. Instead the refusal now lists the other groups' replicas
 (`ProtocolError.alternateSeeds`), and the client asks those for the directory, 12 at a time. The other two tests of `CancelWithoutMajorityTest` failed before. The tester's script `cancel_all_refused_without_gateway_majority` passes.
 
-**Cost.** Such a connect takes 2 s longer. The addresses go to any logon, because the replica cannot know a token that was set since it lost its majority.
+**Cost.** Such a connect takes 2 s longer.
 
 **Limit.** Released clients ignore the field, and need a seed in another group. *Not built:* the replica could have another group check the token. Every client of the lost gateway retries all the time, so that would
 load the healthy groups during an outage.
+
+## The addresses went to any logon
+
+A review by a model found that the refusal listed the addresses whatever the token was, although every connection must be authenticated. A line under "What is not protected" had only weakened that promise.
+Now the list needs tokens that are valid in the replica's state, as the HTTP route does. `CancelWithoutMajorityTest.invalidTokenIsRefusedAndLearnsNoAddress` failed before. It replaces a test that expected the
+invalid token to be refused by the named group. A member whose token was set after the replica lost its majority needs a seed in another group.

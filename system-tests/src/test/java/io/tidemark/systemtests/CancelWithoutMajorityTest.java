@@ -61,13 +61,14 @@ class CancelWithoutMajorityTest {
         }
     }
 
+    /** A client that had learned another group's address would fail there with {@code AUTHENTICATION_FAILED}. */
     @Test
-    void invalidTokenIsRefusedByTheGroupThatTheLastReplicaNames() {
+    void invalidTokenIsRefusedAndLearnsNoAddress() {
         var config = ClientConfig.create(lastReplica.address(), "invalid-token");
 
         assertThatThrownBy(() -> MemberClient.connect(config, event -> {}))
                 .isInstanceOfSatisfying(
                         SessionRefusedException.class,
-                        refusal -> assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
+                        refusal -> assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
     }
 }

@@ -179,7 +179,9 @@ public final class ClientConnection implements FrameHandler, Poller {
         if (!confirmation.join()) {
             // Released clients know no other code after which they connect again later.
             closeWithError(
-                    ErrorCode.LIMIT_EXCEEDED, Authenticator.UNCONFIRMED_MESSAGE, registry.formatAlternateSeeds());
+                    ErrorCode.LIMIT_EXCEEDED,
+                    Authenticator.UNCONFIRMED_MESSAGE,
+                    registry.formatAlternateSeeds(LogonParser.parseTokens(buffer, offset, length)));
             return true;
         }
         authenticated = registry.logOn(this, output, LogonParser.parseTokens(buffer, offset, length));

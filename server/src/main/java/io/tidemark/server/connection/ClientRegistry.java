@@ -117,8 +117,14 @@ public final class ClientRegistry implements Poller {
         return authenticator.confirmState(tokens);
     }
 
-    /** Returns the addresses of the other groups' replicas, those of the shards and engines first. */
-    String formatAlternateSeeds() {
+    /**
+     * Returns the addresses of the other groups' replicas, those of the shards and engines first, or none unless all {@code tokens} are
+     * valid in this replica's state.
+     */
+    String formatAlternateSeeds(List<String> tokens) {
+        if (tokens.stream().anyMatch(token -> authenticator.authenticateToken(token) == null)) {
+            return "";
+        }
         List<Endpoint> endpoints = addresses.listAddresses();
         return IntStream.iterate(endpoints.size() - 1, other -> other >= 0, other -> other - 1)
                 .filter(other -> ReplicaIds.getGroup(other) != ReplicaIds.getGroup(node))
