@@ -86,11 +86,8 @@ final class RejectReview {
         long cents = MarginMath.multiplySaturated(
                 openLots,
                 exchange.computeLotFreeze(order, openLots, request.price(), selectFreezePrice(referenceData)));
-        addedCents = cents - order.getOpenLots() * order.lotMarginCents;
-        if (!order.opening) {
-            addedCents = Math.min(Math.max(0, addedCents), Money.MAX_CENTS)
-                    + Math.min(exchange.computeAddedReserve(order, openLots - order.getOpenLots()), Money.MAX_CENTS);
-        }
+        addedCents = Math.min(Math.max(0, cents - order.getOpenLots() * order.lotMarginCents), Money.MAX_CENTS)
+                + Math.min(exchange.computeAddedReserve(order, openLots - order.getOpenLots()), Money.MAX_CENTS);
         if (addedCents > 0) {
             watchNeed(exchange.refreshFunds(order.account, addedCents), addedCents);
         }

@@ -133,6 +133,24 @@ class FalseRejectCounterTest {
     }
 
     @Test
+    void openingOrderThatUndoesASpreadNeedsItsReserve() {
+        // The spread has a requirement of 1,100, and each short lot of C raises that by 890.
+        ReferenceData referenceData = HistoryScript.EXCHANGE.referenceData().toBuilder()
+                .addProduct("Q", "0.1", "0", 100, 100)
+                .addContract("D", "Q", 0, "100", "1", "100", "50", "150", "0", 1)
+                .addSpread("P", 1, "Q", 1, "0.9")
+                .setEquity("M", 310_000)
+                .build();
+        CarriedPositions.Builder positions = CarriedPositions.builder(referenceData);
+        positions.add(0, 0, 10, 0).add(0, 1, 0, 10);
+        exchange = new Exchange(referenceData, positions.build());
+        script.side = Side.SELL;
+        script.rejectOrder("A", 1, 3, Reason.INSUFFICIENT_FUNDS).rejectOrder("A", 2, 2, Reason.INSUFFICIENT_FUNDS);
+
+        assertThat(createReport().getTotal()).isEqualTo(new RejectCounts(2, 1, 0));
+    }
+
+    @Test
     void closeThatReservesTheFundsMeanwhileIsContention() {
         script.acceptOrder("A", 1, 5).add(HistoryType.FILLED, "A", 1, 5);
         script.side = Side.SELL;
