@@ -1,6 +1,8 @@
 package io.tidemark.verifier;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -9,6 +11,10 @@ import java.util.Optional;
 
 /** Pairs each request with its one response. They have the same owner, order id and {@code scheduled_us}. */
 final class RequestCheck {
+    /** Requests with one key can be answered in any order. A response belongs to the oldest that agrees in most of these. */
+    private static final List<String> TERM_COLUMNS =
+            List.of("contract", "side", "effect", "quantity", "price", "time_in_force", "amount");
+
     private record RequestKey(String action, String owner, long orderId, long scheduledUs) {
         RequestKey(String action, CsvRow row) {
             this(
@@ -52,7 +58,15 @@ final class RequestCheck {
         if (requests.size() == 1) {
             unansweredRequests.remove(key);
         }
-        return Optional.of(requests.remove());
+        CsvRow request = Collections.max(requests, Comparator.comparingLong(other -> countEqualTerms(other, response)));
+        requests.remove(request);
+        return Optional.of(request);
+    }
+
+    private static long countEqualTerms(CsvRow request, CsvRow response) {
+        return TERM_COLUMNS.stream()
+                .filter(column -> request.hasText(column, response.getText(column)))
+                .count();
     }
 
     void checkAllAnswered() {

@@ -279,6 +279,18 @@ class VerifierTest {
                 () -> script.receiveRow(order, "type=rejected reason=duplicate_order_id"), Promise.EXACTLY_ONCE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"contract=X2", "side=sell", "effect=close", "quantity=2", "price=99", "time_in_force=ioc"})
+    void duplicateMayBeRejectedBeforeTheFirstOrderIsAccepted(String otherTerm) throws IOException {
+        Map<String, String> first = script.sendOrder("A1", 1, "");
+        Map<String, String> duplicate =
+                script.sendRequest(first, "scheduled_us=" + first.get("scheduled_us") + " " + otherTerm);
+        script.receiveRow(duplicate, "type=rejected reason=duplicate_order_id");
+        script.acceptOrder(first);
+
+        assertThat(listViolations(Verifier::checkDepositTime)).isEmpty();
+    }
+
     @Test
     void unansweredRequestIsFound() throws IOException {
         assertPlantedViolation(() -> script.sendOrder("A1", 1, ""), Promise.EVERY_REQUEST_ANSWERED);

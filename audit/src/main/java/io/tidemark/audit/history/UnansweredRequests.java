@@ -31,21 +31,33 @@ final class UnansweredRequests<T> {
         return requestsByOrderId.values().stream().flatMap(List::stream);
     }
 
-    /** Removes and returns the oldest request that the received row {@code response} can answer, if there is one. */
+    /** Removes and returns a request that the received row {@code response} can answer, if there is one. */
     @Nullable
     T removeAnswered(HistoryRow response) {
-        HistoryType requestType = getRequestType(response);
-        List<T> requests = requestType == null ? null : requestsByOrderId.get(response.orderId());
-        for (int index = 0; requests != null && index < requests.size(); index++) {
+        List<T> requests = getRequestType(response) == null ? null : requestsByOrderId.get(response.orderId());
+        int index = requests == null ? -1 : findAnsweredIndex(requests, response);
+        if (requests == null || index < 0) {
+            return null;
+        }
+        if (requests.size() == 1) {
+            requestsByOrderId.remove(response.orderId());
+        }
+        return requests.remove(index);
+    }
+
+    /** Prefers the oldest request, but for a rejection one whose other terms it repeats too. Returns -1 if none fits. */
+    private int findAnsweredIndex(List<T> requests, HistoryRow response) {
+        int oldestIndex = -1;
+        for (int index = 0; index < requests.size(); index++) {
             HistoryRow request = rowAccessor.apply(requests.get(index));
-            if (request.type() == requestType && hasSameTerms(request, response)) {
-                if (requests.size() == 1) {
-                    requestsByOrderId.remove(response.orderId());
+            if (request.type() == getRequestType(response) && hasSameTerms(request, response)) {
+                if (response.type() != HistoryType.REJECTED || isAcceptedAsSent(request, response)) {
+                    return index;
                 }
-                return requests.remove(index);
+                oldestIndex = oldestIndex < 0 ? index : oldestIndex;
             }
         }
-        return null;
+        return oldestIndex;
     }
 
     /** Requests with one id can be answered out of order: an invalid replace overtakes one that is at the engine. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.workload.history.HistoryType;
 import org.junit.jupiter.api.Test;
@@ -21,6 +23,18 @@ class HistoryCheckerTest {
         checkRows();
 
         assertThat(checker.getUnansweredCount()).isEqualTo(1);
+    }
+
+    @Test
+    void acceptsADuplicateOfTheOtherSideThatIsRejectedBeforeTheFirstOrderIsAccepted() {
+        script.add(HistoryType.NEW, "A", 1, 1);
+        script.side = Side.SELL;
+        script.rejectOrder("A", 1, 1, Reason.DUPLICATE_ORDER_ID);
+        script.side = Side.BUY;
+        script.add(HistoryType.ACCEPTED, "A", 1, 1);
+        checkRows();
+
+        assertThat(checker.getUnansweredCount()).isZero();
     }
 
     @Test
