@@ -8,6 +8,7 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Release;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.Tokens;
 import io.tidemark.workload.generate.Preset;
 import io.tidemark.workload.generate.Scenario;
@@ -90,6 +91,11 @@ class ReadmeTest {
                     .replace("DIR", path.toString())
                     .replace("backup.tar.gz", backup.toString());
             assertThat(runCommand(CHECKOUT, "set -e\n" + commands)).contains("Started 3 of 3 nodes");
+            assertThat(NodeCredentials.read(restored.resolve("node-credentials.toml"))
+                            .getPeerSecret())
+                    .as("the secret that shuts out a node that was not restored")
+                    .isNotEqualTo(NodeCredentials.read(path.resolve("node-credentials.toml"))
+                            .getPeerSecret());
         } finally {
             if (ClusterDirectory.isInitialized(restored)) {
                 new TestCluster(ClusterDirectory.open(restored)).close();

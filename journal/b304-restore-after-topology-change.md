@@ -1,0 +1,13 @@
+# B304: the documented restore on several hosts failed after a change of the topology
+
+**Found by** a tester, a model, as a lead. It was reproduced on three hosts in network namespaces, with TLS.
+
+**How it showed.** After a host was renamed, its node exited with `cannot listen on` the former address. After `cluster place`, the installed units named processes that
+the backup's `cluster.toml` lacks, and all exited with 2. No data was lost.
+
+**Cause.** The backup has the `cluster.toml`, certificates and units of its time, and the manual did not say so.
+
+**Fix.** The steps keep the current `tls/`, repeat later changes of addresses and settings, and install the backup's units. Both restores then gave the backup's balances.
+Copying the current `cluster.toml` would be shorter, but an earlier release refuses its new settings, and a backup of killed nodes needs its own process names.
+
+There is no test in the project, because these steps are no commands that a test could read.
