@@ -171,14 +171,16 @@ class CloseCalculatorTest {
             long actual = calculator.computeIncrease(held, orders, account);
             long fillCombinationCount =
                     closes.stream().mapToLong(close -> close.lots() + 1).reduce(1, Math::multiplyExact);
-            if (actual > expected && fillCombinationCount <= 100_000) {
+            if (fillCombinationCount <= (actual > expected ? 100_000 : 5_000)) {
                 expected = computeWorstRequirement(account, closes, /* includesPartialFills= */ true) - requirement;
             }
 
             if (productCount == 1 || closes.size() <= 2) {
                 assertThat(actual).as("account %d", account).isEqualTo(expected);
             }
-            assertThat(actual).as("account %d", account).isGreaterThanOrEqualTo(expected);
+            assertThat(actual)
+                    .as("account %d", account)
+                    .isBetween(expected, portfolio.computeOffsetMargin(held, account));
             inexactCount += actual == expected ? 0 : 1;
         }
 

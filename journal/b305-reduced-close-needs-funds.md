@@ -1,0 +1,13 @@
+# B305 (open): a replace that shrinks a close and gives it a loss can be refused for funds that no fill needs
+
+**Found by** a model that reviewed the changed tests. The fix of B111 had added a deposit of 90 to `pipelinedReplacesFreezeTheLossOfTheLastQuantity`, whose first replace passed without it before.
+
+**How it shows.** A member's last funds are the reserve of a close of 51 lots. A replace to 1 lot at a price that loses 100 gets `insufficient_funds`, although that lot releases 100.
+The order stays as it was, and nothing is wrongly accepted.
+
+**Cause.** Until the engine confirms the replace, the reserve counts all 51 lots, so the released margin counts as used and the loss is frozen beside it. The engine refuses this replace
+after any fill, so the two cannot both occur.
+
+**Not fixed.** No attempt was made. A cancel and a new close, or a replace of the quantity before that of the price, should avoid it.
+
+**Test.** `ReducedCloseFundingTest`, expected to fail.

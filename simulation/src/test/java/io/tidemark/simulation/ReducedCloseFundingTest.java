@@ -1,0 +1,25 @@
+package io.tidemark.simulation;
+
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** The reserve of a close of all 51 long lots takes the member's last available cent. */
+class ReducedCloseFundingTest extends HedgedAccountTest {
+    ReducedCloseFundingTest() {
+        super("15000", positions -> positions.add(0, X1, 51, 50).add(0, Y, 1, 0));
+    }
+
+    /** The remaining lot releases 100 and loses as much. The engine refuses the replace after any fill. */
+    @Test
+    @ExpectedToFail(
+            value = "B305: a replace of a close needs its loss beside the reserve of the lots that it removes",
+            withExceptions = AssertionError.class)
+    void reductionToALotWhoseReleasedMarginCoversItsLossNeedsNoFunds() {
+        var close = createClose(X1, Side.SELL, 51, "110");
+        assertSucceeds(close);
+
+        assertResponse(createReplace(close, 1, "90"), Reason.NONE);
+    }
+}
