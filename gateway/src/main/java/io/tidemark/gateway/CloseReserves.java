@@ -18,6 +18,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Keeps each account's <em>close reserve</em>: the funds for the largest increase of its requirement that its live closes can
@@ -35,6 +36,9 @@ import java.util.List;
 final class CloseReserves {
     /** The id of a reserve's claim is this plus the account. Smaller ids are of parked requests. */
     static final long FIRST_CLAIM_ID = 1L << Integer.SIZE;
+
+    /** A channel selects another route about 400 ms after a link has broken, and a review starts 500 ms after a mark. */
+    private static final long MIN_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(470);
 
     private final AccountStates accounts;
     private final Contracts contracts;
@@ -486,8 +490,8 @@ final class CloseReserves {
         Slice funds = account.member.getFundsSlice();
         // A fill may have freed margin at the ledger, which an earlier denial does not include.
         holder.expireDenial(funds);
-        ClaimResult result =
-                holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, holder.getParkDeadlineNs());
+        long deadlineNs = Math.max(holder.getParkDeadlineNs(), searches.getNowNs() + MIN_CLAIM_TIMEOUT_NS);
+        ClaimResult result = holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, deadlineNs);
         switch (result) {
             case GRANTED -> {
                 changeReserve(account, deficit);

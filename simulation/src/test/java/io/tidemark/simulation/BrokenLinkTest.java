@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One link is broken for longer than a fence takes, while gateway 0 has a resting order. */
 class BrokenLinkTest extends ScriptedTest {
@@ -72,11 +71,29 @@ class BrokenLinkTest extends ScriptedTest {
         assertThat(describeEvents(order)).containsExactly("accepted 6", "filled 6");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,out", "0,in", "0,both", "1,out", "1,in", "1,both"})
+    void closeWhoseReserveGrowsIsNotCancelled(int gateway, String direction) {
+        SimulatedRequest.NewOrder close = raiseReserve();
+
+        blockLink(getLeader(gateway), getLeader(getMemberShardGroup()), direction);
+        runForMs(2_000);
+
+        assertThat(describeEvents(close)).containsExactly("accepted 7");
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "B206: a close is cancelled if its reserve must grow before the channel has another route",
-            withExceptions = AssertionError.class)
-    void closeWhoseReserveGrowsIsNotCancelled() {
+    void closeWhoseReserveCannotGrowIsCancelledWithinOneSecondOfTheMark() {
+        SimulatedRequest.NewOrder close = raiseReserve();
+
+        exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+        runForMs(510);
+
+        assertThat(describeEvents(close)).containsExactly("accepted 7", "cancelled 7 credit_unavailable");
+    }
+
+    /** Returns a resting close, 10 ms before its reserve is resized. */
+    private SimulatedRequest.NewOrder raiseReserve() {
         for (int round = 0; round < 2; round++) {
             assertSucceeds(
                     createSell(COUNTERPARTY, 5, "100"),
@@ -92,10 +109,7 @@ class BrokenLinkTest extends ScriptedTest {
         // 500 ms after this mark, the reserve grows from 700 to 994.
         exchange.sendRequest(createMark("142"));
         runForMs(490);
-        blockLink(getLeader(0), getLeader(getMemberShardGroup()), "both");
-        runForMs(2_000);
-
-        assertThat(describeEvents(close)).containsExactly("accepted 7");
+        return close;
     }
 
     private SimulatedRequest.NewOrder placeRestingOrder() {
