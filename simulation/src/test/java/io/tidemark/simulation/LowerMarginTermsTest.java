@@ -67,6 +67,24 @@ class LowerMarginTermsTest extends HedgedAccountTest {
     }
 
     @Test
+    void restingCloseOfAPausedGatewayUsesTheWithheldMargin() {
+        assertSucceeds(createClose(X1, Side.SELL, 100, "90"));
+        var nodes = exchange.getCluster().getGroupNodes(0);
+        nodes.forEach(SimulatedNode::pauseProcess);
+        sendMarginRate(500);
+
+        assertResponse(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createCounterOrder(X1, Side.BUY, 100, "90"), Reason.NONE);
+        runForMs(300);
+        assertResponse(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
+        nodes.forEach(SimulatedNode::resumeProcess);
+        exchange.waitUntilQuiescent();
+
+        assertThat(exchange.getLedgerFunds(MEMBER).markedEquity()).isZero();
+        assertFunds("0", "0");
+    }
+
+    @Test
     void lostGatewayKeepsNoMarginOnceTheCommandIsComplete() {
         exchange.getCluster().getGroupNodes(0).forEach(SimulatedNode::crashProcess);
         Call change = sendMarginRate(500);

@@ -1,0 +1,169 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.escrow.AllocationPolicy;
+import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.gateway.Gateway;
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.LeaseGrantEncoder;
+import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.ReplaceOrderEncoder;
+import io.tidemark.protocol.wire.RequestBatchEncoder;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.channel.ChannelState;
+import io.tidemark.upgrade.PreviousReleases;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The close reserve counts the live orders of a gateway of release 0.3.0. The account is long 100 lots of X and short 50. Its 50 long
+ * lots of Y form a spread with its short lots of the far more expensive Z. The lot margin of X and Y is $100.
+ */
+class UpgradedOrderTest {
+    private static final GroupLayout LAYOUT = new GroupLayout(1, 1, 1);
+    private static final int X = 0;
+    private static final int Y = 1;
+
+    private final Exchange exchange = createExchange();
+    private StateMachine previousGateway;
+    private long lastRequestId;
+
+    @BeforeEach
+    void startPreviousRelease(@TempDir Path directory) throws IOException {
+        Path exchangeFile = directory.resolve("exchange.bin");
+        exchange.writeBinaryFile(exchangeFile);
+        previousGateway = new PreviousReleases(exchangeFile, LAYOUT, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS)
+                .createFactory(0)
+                .createPredecessor(3, new ChannelState(LAYOUT.getGroupCount()));
+        byte[] grant = Messages.encode(
+                new LeaseGrantEncoder(), lease -> lease.requestTimeNs(1).epoch(0));
+        previousGateway.beginEntry(1, 0);
+        previousGateway.onMessage(LAYOUT.getShardGroup(0), new UnsafeBuffer(grant), 0, grant.length);
+        previousGateway.endEntry();
+    }
+
+    @Test
+    void laterCloseFreezesTheLossOfAnUpgradedClose() throws IOException {
+        sendSell(previousGateway, X, Effect.CLOSE, "90");
+
+        assertReserveOfSecondClose("4500");
+    }
+
+    @Test
+    void laterCloseFreezesTheLossOfAnUnconfirmedReplace() throws IOException {
+        sendSell(previousGateway, X, Effect.CLOSE, "100");
+        sendRequest(
+                previousGateway,
+                Messages.encode(
+                        new ReplaceOrderEncoder(),
+                        replace -> replace.account(0).orderId(1).quantity(50).price(Prices.parse("90"))));
+
+        assertReserveOfSecondClose("4500");
+    }
+
+    @Test
+    void upgradedCloseAtTheMarkHasNoLoss() throws IOException {
+        sendSell(previousGateway, X, Effect.CLOSE, "100");
+
+        assertReserveOfSecondClose("0");
+    }
+
+    @Test
+    void upgradedOpeningOrderThatUndoesASpreadIsCounted() throws IOException {
+        sendSell(previousGateway, Y, Effect.OPEN, "100");
+
+        assertThat(upgradeGateway().hasReservedOpeningLots(0)).isTrue();
+    }
+
+    private void assertReserveOfSecondClose(String expectedReserve) throws IOException {
+        Gateway gateway = upgradeGateway();
+
+        sendSell(gateway, X, Effect.CLOSE, "100");
+
+        assertThat(gateway.getView().getLiveOrderCount()).isEqualTo(2);
+        assertThat(gateway.getCloseReserves(0)).isEqualTo(Money.parse(expectedReserve));
+    }
+
+    private Gateway upgradeGateway() throws IOException {
+        var snapshot = new ByteArrayOutputStream();
+        previousGateway.writeSnapshot(new DataOutputStream(snapshot));
+        AllocationPolicy policy = AllocationPolicy.createDefault();
+        var gateway = new Gateway(
+                0,
+                LAYOUT,
+                exchange,
+                new OpeningAllocation(exchange, LAYOUT, policy),
+                policy,
+                new ChannelState(LAYOUT.getGroupCount()),
+                (position, member, buffer, offset, length) -> {});
+        gateway.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+        return gateway;
+    }
+
+    private void sendSell(StateMachine gateway, int contract, Effect effect, String price) {
+        sendRequest(
+                gateway,
+                Messages.encode(
+                        new NewOrderEncoder(),
+                        order -> order.account(0)
+                                .orderId(lastRequestId + 1)
+                                .quantity(50)
+                                .price(Prices.parse(price))
+                                .contract(contract)
+                                .side(Side.SELL)
+                                .effect(effect)
+                                .timeInForce(TimeInForce.DAY)));
+    }
+
+    private void sendRequest(StateMachine gateway, byte[] request) {
+        byte[] header = Messages.encode(
+                new RequestBatchEncoder(), batch -> batch.clientId(1).firstRequestId(++lastRequestId));
+        byte[] command = ByteBuffer.allocate(header.length + request.length)
+                .put(header)
+                .put(request)
+                .array();
+        gateway.beginEntry(1, 0);
+        gateway.onCommand(new UnsafeBuffer(command), 0, command.length);
+        gateway.endEntry();
+    }
+
+    private static Exchange createExchange() {
+        ReferenceData referenceData = ReferenceData.builder()
+                .addProduct("P", "0.1", "0", 1_000_000, 1_000_000)
+                .addProduct("Q", "0.1", "0", 1_000_000, 1_000_000)
+                .addProduct("R", "0.1", "0", 1_000_000, 1_000_000)
+                .addContract("X", "P", 0, "10", "0.01", "100", "50", "150", "0", 1)
+                .addContract("Y", "Q", 0, "10", "0.01", "100", "50", "150", "0", 1)
+                .addContract("Z", "R", 0, "1000", "0.01", "100", "50", "150", "0", 1)
+                .addSpread("Q", 1, "R", 1, "0.5")
+                .addMember("M0", "10000000")
+                .addAccount("A0", "M0", 0, "")
+                .build();
+        return new Exchange(
+                referenceData,
+                CarriedPositions.builder(referenceData)
+                        .add(0, X, 100, 50)
+                        .add(0, Y, 50, 0)
+                        .add(0, 2, 0, 50)
+                        .build());
+    }
+}
