@@ -6,14 +6,18 @@
 
 **Cause.** `Shortfall` added the shard's requirement, which had the fill, to the loan, which still had the reserve. The secured loss of a fill had the same mistake: it had lowered the equity, and was still in the loan.
 
-**Fix.** Before it cancels, the shard subtracts both (`GatewayPositions.computeOverlap`). The engine reports the secured loss of a fill, and the gateway acknowledges such a fill at once.
+**Fix.** Before it cancels, the shard subtracts both: the reserve by `GatewayPositions.computeOverlap`, and the loss by `Pool.getUnreleasedFreeze`.
+The engine reports what each fill has not collected of its freeze. The shard and the gateway each sum that by member and epoch, and every return of funds carries the gateway's sum.
+A shortfall counts only swept slices, whose sum is current, so the difference is exactly the freeze of the fills that the gateway lacks.
+
+The first fix had the gateway acknowledge each fill with a secured loss. To keep that rare it ignored a loss below a tenth of the margin, and it could not tell epochs apart. Both cases still counted twice.
 
 Subtracting every negative excess, as first proposed, would hide real shortfalls. The acknowledged positions of an account with only one side are out of date, so its excess turns negative whenever a mark rises.
 
-**Tests.** In `CloseFundingTest`: `fillThatTheGatewayLacksCausesNoShortfall`, `securedLossOfAFillThatTheGatewayLacksCausesNoShortfall` and `fillThatTheGatewayLacksHidesNoRealShortfall`.
+**Tests.** In `CloseFundingTest`: `fillThatTheGatewayLacksCausesNoShortfall`, `securedLossOfAFillThatTheGatewayLacksCausesNoShortfall`, `smallSecuredLossOfAFillThatTheGatewayLacksCausesNoShortfall` and `fillThatTheGatewayLacksHidesNoRealShortfall`.
 
 **Script.** The tester's `filled_reserve_causes_shortfall` passes.
 
-**Limits.** A secured loss below a tenth of an opening fill's margin still counts twice, and so do the fills of an account whose missing fills span a fence. `smallSecuredLossOfAFillThatTheGatewayLacksCausesNoShortfall` shows the first, and is expected to fail; the second has no test. An unfunded step that the gateway lacks starts its shortfall only when the gateway has it.
+**Limits.** The reserve is not subtracted for an account whose missing fills span a fence. Such an account takes no close of a hedge, so that concerns only the bound of an opening order, and has no test. An unfunded step that the gateway lacks starts its shortfall only when the gateway has it.
 
-**Cost.** Eight bytes in each report of a fill, and one acknowledgement for each fill with a secured loss.
+**Cost.** Eight bytes in each report of a fill and in each return. A fill at a better price than its freeze adds to one counter at the gateway and one at the shard.

@@ -8,7 +8,7 @@
 
 **Fix.** The loss is compared with the contract's highest lot margin since its terms last lowered the margin. No mark can take that below the margin at the close's entry.
 
-**Left.** A lower rate after such a fall of the mark still counts the loss as of the entry, and can cancel the close.
+A lower rate after such a fall, and a hedge, still cancelled the close: see [B283](b283-reached-loss-cancels-hedge-close.md).
 
 **Test.** `CloseFundingTest.lowerMarkAddsNothingToTheReserveOfAFarClose`. **Script.** The tester's `mark_fall_cancels_outright_close` passes, also with `unrelated`.
 

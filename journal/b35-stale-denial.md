@@ -5,10 +5,14 @@
 **Cause.** The gateway denied from memory. The revocation needs two commits after the cancel, and the client's next order one.
 
 **Fix.** A denial states what the other holders have on loan. A later claim that this amount could cover asks the ledger again. A slice may fail 10 such requests a second, in bursts of 50,
-and one that succeeds is not counted. A member with nothing at other holders still costs one request.
+and one that succeeds is not counted. A member with no positions and nothing at other holders still costs one request.
 
 Two promises conflict: every order that fits is accepted, and a flood without funds is cheap. Beyond the rate limit the second wins, and the old window of one commit remains.
-It also remains for margin that a close at another gateway frees, whose revocation is one commit earlier than a cancel's.
+`OutdatedStateTest.orderThatFitsAfterAFloodAndACancelAtAnotherGatewayIsAccepted` shows that, and is expected to fail.
+Without the limit, every order of such a flood would ask the ledger, and nothing else tells the gateway of the cancel in time.
+
+At first the window also remained for margin that a close at another gateway frees, and the simulator hit it within a few tries. The denial now includes the collected margin,
+so a member with positions is rate-limited too. The test is `orderThatFitsAfterACloseAtAnotherGatewayIsAccepted`.
 
 **Tests.** `OutdatedStateTest.orderThatFitsAfterACancelAtAnotherGatewayIsAccepted` and `floodThatOnlyACancelElsewhereCouldFundSendsFewRequests`.
 

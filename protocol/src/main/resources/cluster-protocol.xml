@@ -62,7 +62,7 @@
     <field name="quantity" id="4" type="int32" description="The new total, filled lots included"/>
     <field name="gatewayQuantity" id="5" type="int32" sinceVersion="2" description="As in PlaceOrder, filled lots included"/>
     <field name="refusal" id="6" type="Reason" sinceVersion="2" description="Unless NONE, the replace is refused for this reason, or for a limit that it exceeds"/>
-    <field name="effect" id="7" type="Effect" sinceVersion="3" description="OPEN also turns a close into an opening order. Any other value keeps the effect"/>
+    <field name="effect" id="7" type="Effect" sinceVersion="3" description="OPEN also turns a close into an opening order. Any other value keeps the effect. With AUTO, lotMargin is frozen only if the order opens"/>
   </sbe:message>
 
   <!-- Engine to gateway. The order ends when its fills reach its last confirmed quantity. -->
@@ -73,7 +73,7 @@
     <field name="frozenAmount" id="4" type="int64" description="Collected from the freeze of the order"/>
     <field name="topUpAmount" id="5" type="int64" description="Collected from the slice of the engine"/>
     <field name="quantity" id="6" type="int32"/>
-    <field name="securedLoss" id="7" type="int64" sinceVersion="4" description="The rest of the freeze of these lots, if it exceeds a tenth of their margin"/>
+    <field name="uncollectedFreeze" id="7" type="int64" sinceVersion="4" description="The freeze of these lots beyond frozenAmount"/>
   </sbe:message>
 
   <!-- Engine to gateway: the order's open lots are cancelled. -->
@@ -111,12 +111,12 @@
     <field name="effect" id="10" type="Effect"/>
     <field name="wallTimeUs" id="11" type="int64" sinceVersion="2" description="The engine's time of the match"/>
     <field name="engineQuantity" id="12" type="int32" sinceVersion="2" description="The lots that the engine's limit slices covered. Null means none"/>
-    <field name="securedLoss" id="13" type="int64" sinceVersion="4" description="As in OrderFilled"/>
+    <field name="uncollectedFreeze" id="13" type="int64" sinceVersion="4" description="As in OrderFilled"/>
   </sbe:message>
 
   <!-- Gateway to the shard of the account's member: lots of the OrderFilled messages of version 4 or later that it has
        applied. It precedes the return of what they have freed. While an account holds only one side, its fills add up
-       and wait, unless one has a securedLoss or a requestedReserve is outstanding. -->
+       and wait, unless a requestedReserve is outstanding. -->
   <sbe:message name="FillAck" id="260" sinceVersion="4">
     <field name="lots" id="1" type="int64" description="Negative for closed lots"/>
     <field name="frozenAmount" id="2" type="int64" description="The sum over the fills, with their topUpAmount"/>
@@ -126,7 +126,6 @@
     <field name="epoch" id="6" type="int32" description="The gateway epoch of the last fill's order"/>
     <field name="longSide" id="7" type="Flag"/>
     <field name="complete" id="8" type="Flag" description="FALSE if a further FillAck of the account follows at once"/>
-    <field name="securedLoss" id="9" type="int64" description="Of the last fill"/>
   </sbe:message>
 
   <!-- Gateway to every shard: an engine has become unresponsive, or the gateway has all of its reports again. -->
@@ -156,10 +155,11 @@
     <field name="changeNumber" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Shard to gateway: while suspended, the account takes no close, and its live ones are cancelled. -->
+  <!-- Shard to gateway: while suspended, the account takes no close. -->
   <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
     <field name="account" id="1" type="int32"/>
     <field name="suspended" id="2" type="Flag"/>
+    <field name="cancelsLiveCloses" id="3" type="Flag"/>
   </sbe:message>
 
   <!-- Gateway to shard, ahead of the CreditReturn: the secured loss of one side of a trade. -->
@@ -205,6 +205,7 @@
     <field name="epoch" id="4" type="int32"/>
     <field name="allocationNumber" id="5" type="int32" description="The count of Allocations applied to the slice, modulo 2^32"/>
     <field name="provisionalAmount" id="6" type="int64" sinceVersion="2" description="At allowance 0, what is frozen for requests that their engines may still refuse"/>
+    <field name="uncollectedTotal" id="7" type="int64" sinceVersion="4" description="The sum of uncollectedFreeze over the epoch's fills that the gateway has applied"/>
   </sbe:message>
 
   <!-- Shard to holder: a grant, a recall or both. It revokes any Denial. -->
@@ -228,7 +229,7 @@
     <field name="threshold" id="2" type="int64"/>
     <field name="returnedTotal" id="3" type="int64" description="The sum of the returns of this holder that threshold includes"/>
     <field name="epoch" id="4" type="int32"/>
-    <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="The loans of the other holders, which a cancel there can free"/>
+    <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="The loans of the other holders and the collected margin, which a cancel or a close there can free"/>
   </sbe:message>
 
   <!-- Gateway to shard. It also gives up the leases of all older epochs. -->

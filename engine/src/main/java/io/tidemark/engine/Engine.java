@@ -628,6 +628,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     message.price(),
                     message.lotMargin(),
                     order.isOpening() || message.effectRaw() == Effect.OPEN.value(),
+                    /* isConditional= */ message.effectRaw() == Effect.AUTO.value(),
                     haltReason != Reason.NONE || isFromFirstRelease ? haltReason : message.refusal());
         }
     }

@@ -37,6 +37,7 @@ final class LimitCheck {
                     order.getPrice(),
                     order.getLotMargin(),
                     order.isOpening(),
+                    /* isConditional= */ false,
                     refusal);
         } else if (deferredOrders.hasEarlierRequest(order) && !deferredOrders.hasCapacity(order)) {
             matcher.endOrder(order, Reason.OVERLOADED);
@@ -54,11 +55,13 @@ final class LimitCheck {
             long price,
             long lotMargin,
             boolean isOpening,
+            boolean isConditional,
             Reason refusal) {
         LotWait wait = lots.findWait(order);
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity, isOpening, refusal);
         if (wait == null && (extraLots <= 0 || lots.tryTakeLots(order, extraLots))) {
-            decideVersion(order, sequence, quantity, gatewayQuantity, price, lotMargin, isOpening, refusal);
+            decideVersion(
+                    order, sequence, quantity, gatewayQuantity, price, lotMargin, isOpening, isConditional, refusal);
             return;
         }
         if (!deferredOrders.hasCapacity(order)) {
@@ -70,7 +73,8 @@ final class LimitCheck {
             }
             return;
         }
-        var version = new LotWait.Version(sequence, quantity, gatewayQuantity, price, lotMargin, isOpening, refusal);
+        var version = new LotWait.Version(
+                sequence, quantity, gatewayQuantity, price, lotMargin, isOpening, isConditional, refusal);
         if (wait != null) {
             lots.addVersion(wait, version);
             return;
@@ -116,6 +120,7 @@ final class LimitCheck {
                     version.price(),
                     version.lotMargin(),
                     version.isOpening(),
+                    version.isConditional(),
                     version.refusal());
         }
         lots.endWait(wait);
@@ -130,6 +135,7 @@ final class LimitCheck {
             long price,
             long lotMargin,
             boolean isOpening,
+            boolean isConditional,
             Reason refusal) {
         int extraLots = computeExtraLots(order, quantity, gatewayQuantity, isOpening, refusal);
         // A halt may have begun while a replace waited for its lots. It must refuse the replace, and leave the order.
@@ -148,7 +154,7 @@ final class LimitCheck {
             lots.releaseLots(order, Math.max(0, -extraLots));
             order.setOpening(isOpening || order.isOpening());
             order.setGatewayQuantity(order.isOpening() ? gatewayQuantity : quantity);
-            matcher.amendOrder(order, quantity, price, lotMargin, sequence);
+            matcher.amendOrder(order, quantity, price, isConditional && !order.isOpening() ? 0 : lotMargin, sequence);
         }
     }
 

@@ -10,7 +10,11 @@ import java.util.Queue;
 
 /** An order's wait for lots of a position limit from the ledger. */
 final class LotWait {
-    /** The terms of a new order or of a replace. Unless {@code refusal} is {@code NONE}, they are only checked. */
+    /**
+     * The terms of a new order or of a replace. Unless {@code refusal} is {@code NONE}, they are only checked.
+     *
+     * @param isConditional whether the gateway releases {@code lotMargin} if the order is still a close
+     */
     record Version(
             long sequence,
             int quantity,
@@ -18,6 +22,7 @@ final class LotWait {
             long price,
             long lotMargin,
             boolean isOpening,
+            boolean isConditional,
             Reason refusal) {}
 
     final BookOrder order;
@@ -48,6 +53,7 @@ final class LotWait {
             output.writeLong(version.price);
             output.writeLong(version.lotMargin);
             output.writeBoolean(version.isOpening);
+            output.writeBoolean(version.isConditional);
             output.writeShort(version.refusal.value());
         });
     }
@@ -67,6 +73,7 @@ final class LotWait {
                         input.readLong(),
                         input.readLong(),
                         input.readBoolean(),
+                        Snapshots.getVersion(input) >= 4 && input.readBoolean(),
                         Reason.get(input.readShort()))));
     }
 }

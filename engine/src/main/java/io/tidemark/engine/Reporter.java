@@ -69,15 +69,13 @@ final class Reporter {
         long collected = order.isOpening() ? Math.multiplyExact(lotMargin, quantity) : 0;
         long freeze = Math.multiplyExact(order.getLotMargin(), quantity);
         long frozenAmount = Math.min(collected, freeze);
-        // A smaller rest is the usual result of a better price, and is not worth an acknowledgement.
-        long securedLoss = freeze - frozenAmount > collected / 10 ? freeze - frozenAmount : 0;
         filled.getEncoder()
                 .orderKey(order.getKey())
                 .tradeId(tradeId)
                 .price(price)
                 .frozenAmount(frozenAmount)
                 .topUpAmount(collected - frozenAmount)
-                .securedLoss(securedLoss)
+                .uncollectedFreeze(freeze - frozenAmount)
                 .quantity(quantity);
         filled.sendTo(order.getGateway());
 
@@ -91,7 +89,7 @@ final class Reporter {
                 .contract(order.getContract())
                 .quantity(quantity)
                 .engineQuantity(order.countFilledEngineLots(quantity))
-                .securedLoss(securedLoss)
+                .uncollectedFreeze(freeze - frozenAmount)
                 .epoch(order.getEpoch())
                 .side(order.isBuy() ? Side.BUY : Side.SELL)
                 .effect(order.isOpening() ? Effect.OPEN : Effect.CLOSE)

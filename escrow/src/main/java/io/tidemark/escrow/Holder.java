@@ -221,6 +221,17 @@ public final class Holder {
         }
     }
 
+    /** Records the freeze of a fill beyond its collected margin. The ledger needs the current sum while the slice is swept. */
+    public void addUncollectedFreeze(Slice slice, long amount, int creditEpoch) {
+        if (creditEpoch == epoch && amount != 0) {
+            slice.uncollectedTotal += amount;
+            if (slice.allowance == 0) {
+                slice.isReturnDue = true;
+                markDirty(slice);
+            }
+        }
+    }
+
     /** Returns whether a claim is parked, or a request that states the idle amount is in flight. */
     public boolean isAwaitingCredit(Slice slice) {
         return slice.requestTimeNs != Slice.NO_REQUEST || parkedClaims.hasClaims(slice);
@@ -407,7 +418,7 @@ public final class Holder {
         markDirty(slice);
     }
 
-    /** A cancel at another holder is confirmed to its client before the ledger's revocation of a denial can arrive here. */
+    /** A cancel or a close at another holder is confirmed to its client before the ledger's revocation of a denial can arrive here. */
     private void expireDoubtfulDenial(Slice slice, long amount, long arrivalNs) {
         if (amount >= slice.denialThreshold
                 && amount - slice.denialThreshold < slice.lentElsewhere

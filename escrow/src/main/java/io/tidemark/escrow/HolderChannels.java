@@ -68,7 +68,7 @@ final class HolderChannels {
                 .threshold(threshold)
                 .returnedTotal(loan.returnedTotal)
                 .epoch(loan.epoch)
-                .lentElsewhere(pool.getOutstanding() - loan.outstanding);
+                .lentElsewhere(pool.getOutstanding() - loan.outstanding + pool.getSettled());
         writer.send(loan.holder, denialEncoder);
     }
 

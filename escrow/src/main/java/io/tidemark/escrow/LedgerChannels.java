@@ -97,7 +97,8 @@ final class LedgerChannels {
                 .allowance(slice.allowance)
                 .epoch(epoch)
                 .allocationNumber(slice.allocationNumber)
-                .provisionalAmount(slice.isProvisionalReported ? slice.provisional : 0);
+                .provisionalAmount(slice.isProvisionalReported ? slice.provisional : 0)
+                .uncollectedTotal(slice.uncollectedTotal);
         writer.send(layout.getShardGroup(getShard(slice)), returnEncoder);
         slice.returnedTotal += slice.returning;
         slice.returning = 0;

@@ -191,6 +191,13 @@ public final class Lender {
         }
     }
 
+    /** Records the freeze of a fill beyond its collected margin, which the holder releases once it has that fill. */
+    public void addUncollectedFreeze(Pool pool, int holder, int epoch, long amount) {
+        if (amount != 0) {
+            getOrAddLoan(pool, holder, epoch).reportedUncollectedTotal += amount;
+        }
+    }
+
     /** Like {@link #settleFill}, for a position limit. It creates no pool for a fill of an opening slice. */
     public void settleLots(long resource, int holder, int epoch, long weightedLots) {
         if (weightedLots == 0) {
@@ -366,6 +373,9 @@ public final class Lender {
         Loan loan = getOrAddLoan(pool, holder, creditReturn.epoch());
         pool.lendCredit(loan, -creditReturn.amount());
         loan.provisional = loan.isFenced ? 0 : Math.max(0, creditReturn.provisionalAmount());
+        if (creditReturn.actingVersion() >= 4) {
+            loan.releasedUncollectedTotal = creditReturn.uncollectedTotal();
+        }
         if (!loan.isReturnDue() && creditReturn.amount() > 0) {
             pool.lastReleaseTimeNs = nowNs;
         }

@@ -50,6 +50,10 @@ final class Loan {
     /** The holder's {@link Slice#provisional} amount, as of its latest return. */
     long provisional;
 
+    // The freeze that fills have not collected: by the engines' reports, and as of the holder's latest return.
+    long reportedUncollectedTotal;
+    long releasedUncollectedTotal;
+
     /** For a position limit: a gateway's weight among the gateways, or an engine's reserve in weighted lots. */
     long share;
 
@@ -138,6 +142,8 @@ final class Loan {
                 || denialThreshold != NO_DENIAL
                 || isFenced
                 || provisional != 0
+                || reportedUncollectedTotal != 0
+                || releasedUncollectedTotal != 0
                 || demand != 0;
         output.writeBoolean(hasProtocolState);
         if (hasProtocolState) {
@@ -153,6 +159,7 @@ final class Loan {
             output.writeBoolean(isFenced);
             output.writeLong(provisional);
             output.writeLong(demand);
+            Snapshots.writeLongs(output, reportedUncollectedTotal, releasedUncollectedTotal);
         }
     }
 
@@ -175,6 +182,10 @@ final class Loan {
             loan.isFenced = input.readBoolean();
             loan.provisional = input.readLong();
             loan.demand = input.readLong();
+            if (Snapshots.getVersion(input) >= 4) {
+                loan.reportedUncollectedTotal = input.readLong();
+                loan.releasedUncollectedTotal = input.readLong();
+            }
         }
         return loan;
     }

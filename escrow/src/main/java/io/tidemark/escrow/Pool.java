@@ -120,6 +120,12 @@ public final class Pool {
         return loan == null ? 0 : loan.outstanding;
     }
 
+    /** Returns the part of a swept loan that is frozen only because its gateway lacks fills, beyond their collected margin. */
+    public long getUnreleasedFreeze(int holder, int epoch) {
+        Loan loan = findLoan(holder, epoch);
+        return loan == null ? 0 : Math.max(0, loan.reportedUncollectedTotal - loan.releasedUncollectedTotal);
+    }
+
     /** The amount that one epoch of one holder has outstanding. */
     public record LoanBalance(int holder, int epoch, long outstanding) {}
 

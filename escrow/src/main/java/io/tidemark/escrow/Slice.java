@@ -69,6 +69,9 @@ public final class Slice {
     /** Whether the latest return stated a provisional amount, whose changes the ledger must therefore learn. */
     boolean isProvisionalReported;
 
+    /** The freeze that the fills of this epoch have not collected. */
+    long uncollectedTotal;
+
     long grantedTotal;
     long returnedTotal;
 
@@ -206,6 +209,7 @@ public final class Slice {
         returning = 0;
         provisional = 0;
         isProvisionalReported = false;
+        uncollectedTotal = 0;
         grantedTotal = 0;
         returnedTotal = 0;
         denialThreshold = NO_DENIAL;
@@ -245,13 +249,15 @@ public final class Slice {
         if (lentElsewhere != 0 || recheckChargeEndNs != 0) {
             Snapshots.writeLongs(output, lentElsewhere, denialRequestTimeNs, recheckChargeEndNs);
         }
-        boolean hasRareFields = provisional != 0 || isProvisionalReported || returning != 0 || isReturnDue;
+        boolean hasRareFields =
+                provisional != 0 || isProvisionalReported || returning != 0 || isReturnDue || uncollectedTotal != 0;
         output.writeBoolean(hasRareFields);
         if (hasRareFields) {
             output.writeLong(provisional);
             output.writeBoolean(isProvisionalReported);
             output.writeLong(returning);
             output.writeBoolean(isReturnDue);
+            output.writeLong(uncollectedTotal);
         }
     }
 
@@ -288,6 +294,7 @@ public final class Slice {
             slice.isProvisionalReported = input.readBoolean();
             slice.returning = input.readLong();
             slice.isReturnDue = input.readBoolean();
+            slice.uncollectedTotal = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         }
         return slice;
     }

@@ -165,7 +165,7 @@ final class Admission {
             return request.isAutomaticEffect ? isCoveredByPosition(request, account) : !request.isOpening;
         }
         Order order = orders.findOrder(account.index, request.orderId);
-        return order != null && !isOpeningReplace(request, order);
+        return order != null && (!isOpeningReplace(request, order) || dependsOnConversion(request, order));
     }
 
     /** {@code denial} is {@code NONE} unless the request's claim has already failed. */
@@ -474,7 +474,7 @@ final class Admission {
 
     /**
      * Funds a replace both as an opening order and as a close, so that it can take the effect that the order has when its engine
-     * reaches it. One that has a loss to secure, needs further lots of a limit or lacks funds waits for the conversion instead.
+     * reaches it. One that has a loss to secure, needs further lots of a limit, or lacks funds or a lease waits for the conversion instead.
      */
     private Reason evaluateConditionalReplace(Request request, AccountState account, Order order, Reason denial) {
         int quantity = (int) request.quantity;
@@ -487,7 +487,9 @@ final class Admission {
             request.isOpening = false;
             int extraLots = exposure.computeExtraLots(quantity, /* isOpening= */ false);
             long extraCents = exposure.computeCentsWith(quantity, lotMargin) - order.frozen;
-            Reason outcome = fundClose(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
+            Reason outcome = extraCents > 0 && !credit.holdsLeases(account)
+                    ? Reason.CREDIT_UNAVAILABLE
+                    : fundClose(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
             if (outcome == Reason.NONE) {
                 lifecycle.amendOrderConditionally(request, account, order, lotMargin, extraLots, extraCents);
             }
@@ -496,7 +498,11 @@ final class Admission {
             }
         }
         credit.abandonClaim(request, account);
-        return engines.isResponsive(order.contract) ? Request.PARKED : Reason.ENGINE_UNAVAILABLE;
+        if (!engines.isResponsive(order.contract)) {
+            return Reason.ENGINE_UNAVAILABLE;
+        }
+        request.stepDenial = denial;
+        return Request.PARKED;
     }
 
     private boolean exceedsPosition(Order close, int extraLots) {

@@ -227,7 +227,7 @@ final class CancelScan {
             return Reason.DISCONNECTED;
         } else if (exemptCloses.reviewOrder(order)) {
             return Reason.INSUFFICIENT_FUNDS;
-        } else if (!order.isOpening && !order.isExempt && credit.areClosesSuspended(order.account)) {
+        } else if (!order.isOpening && !order.isExempt && credit.areClosesCancelled(order.account)) {
             return Reason.CREDIT_UNAVAILABLE;
         }
         return shortfalls.visitOrder(order) ? Reason.SHORTFALL : Reason.NONE;

@@ -32,6 +32,9 @@ final class CreditCheck {
     /** The accounts whose shards lack the margin on which their closes rely. */
     private final BitSet suspendedAccounts = new BitSet();
 
+    /** The suspended accounts whose live closes are cancelled. */
+    private final BitSet cancelledAccounts = new BitSet();
+
     CreditCheck(
             Holder holder, LimitSlices limits, HeldLeases leases, CloseReserves reserves, GatewayCounters counters) {
         this.reserves = reserves;
@@ -66,7 +69,12 @@ final class CreditCheck {
         return suspendedAccounts.get(account);
     }
 
-    void setClosesSuspended(int account, boolean isSuspended) {
+    boolean areClosesCancelled(int account) {
+        return cancelledAccounts.get(account);
+    }
+
+    void setClosesSuspended(int account, boolean isSuspended, boolean cancelsLiveCloses) {
+        cancelledAccounts.set(account, cancelsLiveCloses);
         suspendedAccounts.set(account, isSuspended);
     }
 
@@ -133,6 +141,10 @@ final class CreditCheck {
         return hasIdleFunds(account, cents) && holder.tryTake(account.member.getFundsSlice(), cents);
     }
 
+    boolean holdsLeases(AccountState account) {
+        return leases.areHeld(account);
+    }
+
     boolean hasIdleFunds(AccountState account, long cents) {
         return leases.areHeld(account)
                 && !isInMarginCall(account.member.index)
@@ -172,12 +184,14 @@ final class CreditCheck {
             output.writeInt(member);
         }
         Snapshots.writeBits(output, suspendedAccounts);
+        Snapshots.writeBits(output, cancelledAccounts);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> membersInMarginCall.set(input.readInt()));
         if (Snapshots.getVersion(input) >= 4) {
             Snapshots.readBits(input, suspendedAccounts);
+            Snapshots.readBits(input, cancelledAccounts);
         }
     }
 

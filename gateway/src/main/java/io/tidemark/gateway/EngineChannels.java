@@ -4,7 +4,6 @@ import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
-import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
@@ -94,7 +93,7 @@ final class EngineChannels {
                 .lotMargin(version.lotMargin)
                 .quantity(version.quantity)
                 .gatewayQuantity(version.gatewayQuantity)
-                .effect(version.isOpening ? Effect.OPEN : Effect.CLOSE)
+                .effect(version.getEffect())
                 .refusal(refusal);
         amend.sendTo(contracts.getEngineGroup(order.contract));
     }

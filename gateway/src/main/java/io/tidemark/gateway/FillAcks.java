@@ -15,7 +15,7 @@ import java.io.IOException;
 
 /**
  * Tells a member's shard of the fills that this gateway has applied, ahead of any return of funds that they cause. The fills of an
- * account with lots on only one side matter to no close, so they only add up until it holds both sides or one has secured a loss.
+ * account with lots on only one side matter to no close, so they only add up until it holds both sides.
  */
 final class FillAcks {
     private final GroupLayout layout;
@@ -47,22 +47,15 @@ final class FillAcks {
         // A fill that is not awaited can still make the unsent ones matter.
         long lots = !isAwaited(fill) ? 0 : order.isOpening ? fill.quantity() : -fill.quantity();
         account.unsentFrozen += isAwaited(fill) ? fill.frozenAmount() + fill.topUpAmount() : 0;
-        long securedLoss = isAwaited(fill) ? fill.securedLoss() : 0;
         // The shard may grant a requested reserve only once it has the same fills.
-        if (!heldBothSides && !account.holdsBothSides() && securedLoss == 0 && account.requestedReserve == 0) {
+        if (!heldBothSides && !account.holdsBothSides() && account.requestedReserve == 0) {
             unsentLots.addChange(account.index, order.contract, order.isLongSide(), lots);
             return;
         }
-        ack.getEncoder()
-                .frozenAmount(0)
-                .securedLoss(0)
-                .requestedReserve(0)
-                .epoch(order.epoch)
-                .complete(Messages.toFlag(false));
+        ack.getEncoder().frozenAmount(0).requestedReserve(0).epoch(order.epoch).complete(Messages.toFlag(false));
         unsentLots.visitChanges(account.index, unsentLotsSender);
         ack.getEncoder()
                 .frozenAmount(account.unsentFrozen)
-                .securedLoss(securedLoss)
                 .requestedReserve(requestedCents)
                 .complete(Messages.toFlag(true));
         account.unsentFrozen = 0;

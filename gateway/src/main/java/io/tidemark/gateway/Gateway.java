@@ -561,8 +561,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         if (claimId < CloseReserves.FIRST_CLAIM_ID) {
             parkedRequests.onClaimResolved(accounts.getAccount(Math.toIntExact(claimId)), result);
         } else {
-            reserves.onClaimResolved(
-                    accounts.getAccount(Math.toIntExact(claimId - CloseReserves.FIRST_CLAIM_ID)), result);
+            AccountState account = accounts.getAccount(Math.toIntExact(claimId - CloseReserves.FIRST_CLAIM_ID));
+            if (result == ClaimResult.DENIED) {
+                lifecycle.lowerUnfrozenLosses(account);
+            }
+            reserves.onClaimResolved(account, result);
         }
     }
 
@@ -613,8 +616,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                         wrapDecoder(new RelayedCancelDecoder(), buffer, offset).changeNumber());
             case CloseSuspensionDecoder.TEMPLATE_ID -> {
                 CloseSuspensionDecoder suspension = wrapDecoder(new CloseSuspensionDecoder(), buffer, offset);
-                credit.setClosesSuspended(suspension.account(), suspension.suspended() == Flag.TRUE);
-                if (suspension.suspended() == Flag.TRUE) {
+                boolean cancelsLiveCloses = suspension.cancelsLiveCloses() == Flag.TRUE;
+                credit.setClosesSuspended(suspension.account(), suspension.suspended() == Flag.TRUE, cancelsLiveCloses);
+                if (cancelsLiveCloses) {
                     cancelScan.addPass();
                 }
             }

@@ -244,6 +244,9 @@ final class OrderLifecycle {
         order.addFill(lots, fill.price());
         order.heldLots -= lots;
         addFrozen(order, account, -fill.frozenAmount());
+        if (FillAcks.isAwaited(fill)) {
+            holder.addUncollectedFreeze(account.member.getFundsSlice(), fill.uncollectedFreeze(), order.epoch);
+        }
         boolean heldBothSides = account.holdsBothSides();
         positions.applyFill(order, lots);
         account.member.lastTradeIds[contracts.getContract(order.contract).engine()] = fill.tradeId();
@@ -292,6 +295,27 @@ final class OrderLifecycle {
         endOrder(order, account);
     }
 
+    /** Removes from the account's reserve the losses that the marks have since reached, because the equity has them. */
+    void lowerUnfrozenLosses(AccountState account) {
+        if (positions.getLiveOrders().losses().isEmpty(account.index)) {
+            return;
+        }
+        orders.streamOrders(account)
+                // An outdated mark proves nothing about a loss.
+                .filter(order -> order.reservedLossLots > 0 && engines.isResponsive(order.contract))
+                .forEach(close -> {
+                    close.unfrozenLotLoss =
+                            limitUnfrozenLoss(close, close.unfrozenLotLoss, close.price, close.lotMargin);
+                    for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
+                        if (version.kind == UnconfirmedRequest.Kind.AMENDMENT) {
+                            version.unfrozenLotLoss =
+                                    limitUnfrozenLoss(close, version.unfrozenLotLoss, version.price, version.lotMargin);
+                        }
+                    }
+                    updateUnfrozenLoss(close, account);
+                });
+    }
+
     /** Makes the close reserves count the unfrozen losses of the restored orders. The marks must be restored first. */
     void restoreReservedLots(DataInput snapshot) {
         for (Order order : orders.listOrders()) {
@@ -317,6 +341,12 @@ final class OrderLifecycle {
                         reserves.computeMaxUnfrozenLoss(order.contract, !order.isBuy, version.price, version.lotMargin);
             }
         }
+    }
+
+    /** Limits the unfrozen loss of a version of {@code close} to what it loses at the current mark beyond {@code lotFreeze}. */
+    private long limitUnfrozenLoss(Order close, long unfrozenLotLoss, long price, long lotFreeze) {
+        long excess = contracts.getCloseCalculator().computeExcessLoss(close.contract, close.isLongSide(), price);
+        return Math.max(0, Math.min(unfrozenLotLoss, excess - lotFreeze));
     }
 
     private void acceptOrder(Order order, AccountState account, long requestId, long frozenCents) {

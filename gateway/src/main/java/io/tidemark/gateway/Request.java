@@ -64,7 +64,7 @@ final class Request {
     /** The amount of the pending claim, or 0. */
     long claimedCents;
 
-    /** While a close waits for a smaller claim or a step's permit, the reason for which its funds were refused. Otherwise {@code NONE}. */
+    /** While a close waits for a smaller claim, a step's permit or a conversion, the reason for which its funds were refused. Otherwise {@code NONE}. */
     Reason stepDenial = Reason.NONE;
 
     /** The log time until which a step waits for its permit, or 0 before it has asked. */

@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.Effect;
 import org.jspecify.annotations.Nullable;
 
 /** A cancel or replace of a live order that is answered when the engine reports. Instances are pooled. */
@@ -46,6 +47,13 @@ final class UnconfirmedRequest {
 
     boolean canOpen() {
         return isOpening || isConditional;
+    }
+
+    Effect getEffect() {
+        if (isConditional) {
+            return Effect.AUTO;
+        }
+        return isOpening ? Effect.OPEN : Effect.CLOSE;
     }
 
     /** Gives a conditional version its effect. */

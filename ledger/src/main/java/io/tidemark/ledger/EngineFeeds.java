@@ -66,8 +66,11 @@ final class EngineFeeds {
         LedgerMember member = members.findMember(referenceData.getAccountMember(fill.account()));
         if (member != null) {
             Pool pool = shard.getFundsPool(member);
-            shard.lender.settleFill(
-                    pool, referenceData.getAccountGateway(fill.account()), fill.epoch(), fill.frozenAmount());
+            int gateway = referenceData.getAccountGateway(fill.account());
+            shard.lender.settleFill(pool, gateway, fill.epoch(), fill.frozenAmount());
+            if (fill.actingVersion() >= 4) {
+                shard.lender.addUncollectedFreeze(pool, gateway, fill.epoch(), fill.uncollectedFreeze());
+            }
             shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);
             gatewayPositions.onReport(fill);

@@ -10,10 +10,8 @@ import java.util.BitSet;
 final class FillDifference {
     final int account;
 
-    // What the reported fills have collected as margin and secured as a loss, less what the acknowledged ones
-    // have.
+    /** What the reported fills have collected as margin, less what the acknowledged ones have. */
     long frozenCents;
-    long securedLossCents;
 
     // The latest epochs of the orders of the reported and the acknowledged fills.
     int reportEpoch;
@@ -30,6 +28,9 @@ final class FillDifference {
 
     /** The engines that have reported a fill since the two sets of fills were last equal. */
     final BitSet reportingEngines = new BitSet();
+
+    /** The engines whose fills differed at the latest check for overdue ones, and of which none has been acknowledged since. */
+    final BitSet awaitedEngines = new BitSet();
 
     /** The close reserve that {@link #ackEpoch} has requested, and that is not granted yet. */
     long requestedCents;
@@ -57,7 +58,8 @@ final class FillDifference {
         output.writeBoolean(spansEpochs);
         output.writeBoolean(spansRates);
         Snapshots.writeBits(output, reportingEngines);
-        Snapshots.writeLongs(output, frozenCents, securedLossCents, requestedCents, withheldCents, blockedCents);
+        Snapshots.writeBits(output, awaitedEngines);
+        Snapshots.writeLongs(output, frozenCents, requestedCents, withheldCents, blockedCents);
     }
 
     static FillDifference readSnapshot(DataInput input) throws IOException {
@@ -68,8 +70,8 @@ final class FillDifference {
         difference.spansEpochs = input.readBoolean();
         difference.spansRates = input.readBoolean();
         Snapshots.readBits(input, difference.reportingEngines);
+        Snapshots.readBits(input, difference.awaitedEngines);
         difference.frozenCents = input.readLong();
-        difference.securedLossCents = input.readLong();
         difference.requestedCents = input.readLong();
         difference.withheldCents = input.readLong();
         difference.blockedCents = input.readLong();

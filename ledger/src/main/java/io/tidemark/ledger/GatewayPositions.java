@@ -13,6 +13,7 @@ import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.ReserveGrantEncoder;
+import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -23,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -33,6 +35,9 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class GatewayPositions {
     private static final int SCRATCH_ACCOUNT = 0;
+
+    /** A fill is overdue after one to three intervals, which is within the 250 ms that a mark needs to reach a gateway. */
+    private static final long OVERDUE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(75);
 
     private final Shard shard;
     private final Members members;
@@ -63,6 +68,7 @@ final class GatewayPositions {
     private final BitSet hedgedAccounts = new BitSet();
 
     private final CloseSuspensions suspensions;
+    private long overdueCheckTimeNs;
 
     GatewayPositions(Shard shard, Members members, FundsMonitor monitor) {
         this.shard = shard;
@@ -87,9 +93,7 @@ final class GatewayPositions {
             difference.isIncomplete |=
                     report.epoch() > difference.getLatestEpoch() && !lotDifferences.isEmpty(report.account());
             difference.spansEpochs |= report.epoch() > difference.getLatestEpoch() && !areFillsEqual(difference);
-            difference.reportingEngines.set(
-                    shard.getReferenceData().getContract(report.contract()).engine());
-            difference.securedLossCents += report.securedLoss();
+            difference.reportingEngines.set(getEngine(report.contract()));
             difference.frozenCents += report.frozenAmount() + report.topUpAmount();
             difference.reportEpoch = Math.max(difference.reportEpoch, report.epoch());
             lotDifferences.addChange(
@@ -104,13 +108,13 @@ final class GatewayPositions {
         FillDifference difference = markDirty(ack.account());
         difference.spansEpochs |= ack.epoch() > difference.getLatestEpoch() && !areFillsEqual(difference);
         difference.frozenCents -= ack.frozenAmount();
-        difference.securedLossCents -= ack.securedLoss();
         difference.isIncomplete = ack.complete() != Flag.TRUE;
         if (ack.epoch() > difference.ackEpoch) {
             difference.ackEpoch = ack.epoch();
             difference.requestedCents = 0;
         }
         difference.requestedCents += ack.requestedReserve();
+        difference.awaitedEngines.clear(getEngine(ack.contract()));
         lotDifferences.addChange(ack.account(), ack.contract(), ack.longSide() == Flag.TRUE, ack.lots());
     }
 
@@ -151,8 +155,8 @@ final class GatewayPositions {
     }
 
     /**
-     * Returns what the member's figures and its loans both count: the close reserves and the secured losses of the fills that a
-     * gateway lacks. Takes time linear in the member's accounts.
+     * Returns what the member's figures and its loans both count: the close reserves of the fills that a gateway lacks.
+     * Takes time linear in the member's accounts.
      */
     long computeOverlap(LedgerMember member) {
         long cents = 0;
@@ -166,14 +170,22 @@ final class GatewayPositions {
             // The acknowledged positions of an account with only one side are out of date, and it has no reserve.
             boolean hasReserve = !difference.isIncomplete && scratchPositions.holdsBothSides(SCRATCH_ACCOUNT);
             long reserveCents = hasReserve ? Math.max(0, -excessCents) : 0;
-            cents = limitCents(cents + reserveCents + Math.max(0, difference.securedLossCents));
+            cents = limitCents(cents + reserveCents);
         }
         return cents;
     }
 
     /** Must follow the entry's recalls. */
     void reviewSuspensions() {
+        if (shard.getNowNs() >= getNextDeadlineNs()) {
+            overdueCheckTimeNs = shard.getNowNs() + OVERDUE_CHECK_INTERVAL_NS;
+            hedgedAccounts.stream().forEach(this::checkOverdueFills);
+        }
         suspensions.reviewAccounts();
+    }
+
+    long getNextDeadlineNs() {
+        return hedgedAccounts.isEmpty() ? StateMachine.NO_DEADLINE : overdueCheckTimeNs;
     }
 
     /** Must follow the update of the requirements, and precede any grant or withdrawal. */
@@ -189,6 +201,7 @@ final class GatewayPositions {
                 difference.spansEpochs = false;
                 difference.spansRates = false;
                 difference.reportingEngines.clear();
+                difference.awaitedEngines.clear();
             }
             boolean isSettled = isSettled(difference);
             boolean isHedged = !isSettled && members.getAccountPositions().holdsBothSides(difference.account);
@@ -228,6 +241,7 @@ final class GatewayPositions {
             Snapshots.writeBits(output, engines);
         }
         suspensions.writeSnapshot(output);
+        output.writeLong(overdueCheckTimeNs);
         gatewayTerms.writeSnapshot(output);
     }
 
@@ -245,6 +259,7 @@ final class GatewayPositions {
                 Snapshots.readBits(input, engines);
             }
             suspensions.readSnapshot(input);
+            overdueCheckTimeNs = input.readLong();
         }
         gatewayTerms.readSnapshot(input, shard.getReferenceData().getSpreads().size());
     }
@@ -264,10 +279,7 @@ final class GatewayPositions {
     }
 
     private boolean areFillsEqual(FillDifference difference) {
-        return difference.frozenCents == 0
-                && difference.securedLossCents == 0
-                && !difference.isIncomplete
-                && lotDifferences.isEmpty(difference.account);
+        return difference.frozenCents == 0 && !difference.isIncomplete && lotDifferences.isEmpty(difference.account);
     }
 
     private boolean isSettled(FillDifference difference) {
@@ -284,6 +296,22 @@ final class GatewayPositions {
         difference.withheldCents = cents;
         difference.blockedCents = blockedCents;
         suspensions.setBlocked(difference.account, lacksEngine && cents > termsCents);
+        if (cents == 0) {
+            suspensions.setOverdue(difference.account, /* isOverdue= */ false);
+        }
+    }
+
+    /** The fills of a busy account are never equal, so this looks for an engine without any acknowledgement in a whole interval. */
+    private void checkOverdueFills(int account) {
+        FillDifference difference = Objects.requireNonNull(differencesByAccount.get(account));
+        var engines = new BitSet();
+        if (difference.withheldCents > 0 && !isSettled(difference)) {
+            lotDifferences.visitChanges(account, (unused, contract, isLong, lots) -> engines.set(getEngine(contract)));
+            engines.and(difference.reportingEngines);
+        }
+        suspensions.setOverdue(account, engines.intersects(difference.awaitedEngines));
+        difference.awaitedEngines.clear();
+        difference.awaitedEngines.or(engines);
     }
 
     /** Returns the engines whose fills the gateway may not get soon. A new margin rate binds before it notices a partition. */
@@ -399,6 +427,10 @@ final class GatewayPositions {
             firstUnreclaimedEpochs[gateway] = epoch;
         }
         return hasChanged;
+    }
+
+    private int getEngine(int contract) {
+        return shard.getReferenceData().getContract(contract).engine();
     }
 
     private int getGateway(FillDifference difference) {

@@ -378,6 +378,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         long timerNs = Math.min(
                 Math.min(leases.getNextDeadlineNs(), authority.getNextDeadlineNs()),
                 Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
+        timerNs = Math.min(timerNs, feeds.getGatewayPositions().getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 

@@ -50,12 +50,14 @@ final class Shortfall {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
         long frozenTotal = 0;
+        long unreleasedTotal = 0;
         boolean isResponseDue = false;
         for (int gateway = 0; gateway < caps.length; gateway++) {
             int epoch = leases.getLiveEpoch(gateway);
             if (pool.isSwept(gateway, epoch)) {
                 frozen[gateway] = Math.min(caps[gateway], pool.getOutstanding(gateway, epoch));
                 frozenTotal += frozen[gateway];
+                unreleasedTotal += Math.min(frozen[gateway], pool.getUnreleasedFreeze(gateway, epoch));
             } else {
                 // An unreachable gateway's credit may all be idle, so it proves no excess. Its fence cancels its
                 // orders.
@@ -66,7 +68,7 @@ final class Shortfall {
         if (Math.min(frozenTotal, excess) <= 0) {
             resetConfirmation();
         } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
-            lowerCaps(frozen, excess - gatewayPositions.computeOverlap(member));
+            lowerCaps(frozen, excess - unreleasedTotal - gatewayPositions.computeOverlap(member));
             resetConfirmation();
         }
     }

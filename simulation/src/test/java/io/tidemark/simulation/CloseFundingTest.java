@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closes whose funds are in transit, stale or partly missing. */
 class CloseFundingTest {
@@ -231,6 +230,16 @@ class CloseFundingTest {
         }
 
         @Test
+        void lowerMarginRateCountsNoLossThatTheMarkHasReached() {
+            var close = createClose(X1, Side.SELL, 50, "90");
+            assertSucceeds(close, createWithdrawal("5000"), createMark("80"));
+
+            assertSucceeds(createCommand(new Command.SetMarginRate("P", 500)));
+
+            assertThat(describeEvents(close)).containsExactly("accepted 50");
+        }
+
+        @Test
         void lowerMarginRateFreesNothingThatSecuresALoss() {
             assertSucceeds(createClose(X1, Side.SELL, 50, "90"));
 
@@ -334,13 +343,40 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B185: a higher mark suspends no close until the gateway has noticed the partition",
-                withExceptions = AssertionError.class)
         void higherMarkStopsClosesBeforeTheGatewayNoticesThePartition() {
             raiseMarkOfUnseenHedge(/* delayMs= */ 0);
 
             assertResponse(createClose(X1, Side.SELL, 50, "250"), Reason.CREDIT_UNAVAILABLE);
+        }
+
+        @Test
+        void overdueFillStopsOnlyNewClosesUntilItIsAcknowledged() {
+            exchange.enableSnapshotChecks();
+            var restingClose = createClose(X1, Side.SELL, 10, "150");
+            assertSucceeds(restingClose);
+            completeHedgeUnseenByGateway();
+            assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.NONE);
+
+            exchange.sendRequest(new SimulatedRequest.SetMark(X2, Prices.parse("101")));
+            runForMs(100);
+
+            assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.CREDIT_UNAVAILABLE);
+            healFaults();
+            assertThat(describeEvents(restingClose)).containsExactly("accepted 10");
+            assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.NONE);
+        }
+
+        @Test
+        void markThatFollowsTheFillAtOnceStopsClosesWhenTheFillIsOverdue() {
+            exchange.enableSnapshotChecks();
+            assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, 50, "100"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            assertResponse(createCounterOrder(X2, Side.BUY, 50, "100"), Reason.NONE);
+
+            exchange.sendRequest(new SimulatedRequest.SetMark(X2, Prices.parse("101")));
+            runForMs(200);
+
+            assertResponse(createClose(X1, Side.SELL, 50, "150"), Reason.CREDIT_UNAVAILABLE);
         }
 
         @Test
@@ -351,10 +387,8 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B114: a secured loss below a tenth of an opening fill's margin counts twice",
-                withExceptions = AssertionError.class)
         void smallSecuredLossOfAFillThatTheGatewayLacksCausesNoShortfall() {
+            exchange.enableSnapshotChecks();
             assertOrderSurvivesSmallSecuredLoss(/* blocksLink= */ true);
         }
 
@@ -589,6 +623,26 @@ class CloseFundingTest {
             assertSucceeds(close, createClose(X1, Side.SELL, 50, "101"));
 
             assertResponse(createReplace(close, 50, "90"), Reason.INSUFFICIENT_FUNDS);
+        }
+    }
+
+    @Nested
+    class PartlyOffsetMonths extends HedgedAccountTest {
+        PartlyOffsetMonths() {
+            super(positions -> positions.add(0, X1, 100, 0).add(0, X2, 0, 50));
+        }
+
+        @Test
+        void lossThatTheMarkHasReachedCancelsNoCloseOfAHedge() {
+            exchange.enableSnapshotChecks();
+            var close = createClose(X1, Side.SELL, 50, "90");
+
+            // The close then lowers the requirement from 4,000 to 500, and loses nothing.
+            assertSucceeds(close, new SimulatedRequest.SetMark(X2, Prices.parse("100")), createMark("90"));
+            assertSucceeds(new SimulatedRequest.SetMark(X2, Prices.parse("100")));
+            runForMs(2_000);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 50");
         }
     }
 

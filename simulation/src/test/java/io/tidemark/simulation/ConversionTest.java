@@ -73,6 +73,61 @@ class ConversionTest extends ScriptedTest {
         assertLots(5, 3);
     }
 
+    @Test
+    void marginOfAReplaceThatHasBecomeACloseHidesNoShortfall() {
+        exchange.enableSnapshotChecks();
+        var order = createSell(1, 50, "120");
+        assertSucceeds(order);
+        assertReplaces(4, Reason.MEMBER_POSITION_LIMIT);
+        assertWithdrawable("94500");
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+        assertResponse(createBuy(COUNTERPARTY, 4, "101"), Reason.NONE);
+        runForMs(100);
+        assertResponse(createOrder(0, 1, Side.BUY, Effect.OPEN, 3, "100"), Reason.NONE);
+
+        exchange.sendRequest(createMark("80"));
+        runForMs(500);
+
+        assertThat(describeEvents(order)).containsExactly("accepted 50", "cancelled 50 shortfall");
+    }
+
+    @Test
+    void replaceWithoutTheMarginOfAnOpeningOrderWaitsForTheConversion() {
+        exchange.enableSnapshotChecks();
+        assertSucceeds(createSell(1, 50, "120"), createWithdrawal("93894"));
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+
+        // The conversion freezes the last 606, and the next replace needs 750 if it opens.
+        Call conversion = exchange.sendRequest(createReplace(close, 6, "101"));
+        Call reduction = exchange.sendRequest(createReplace(close, 5, "150"));
+        runForMs(700);
+        healFaults();
+
+        assertThat(conversion.getReason()).isEqualTo(Reason.MEMBER_POSITION_LIMIT);
+        assertThat(reduction.getReason()).isEqualTo(Reason.NONE);
+    }
+
+    @Test
+    void replaceThatOpensTakesNoMarginWithoutALease() {
+        assertSucceeds(createSell(1, 44, "120"), createBuy(0, 1, "90"));
+        exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+        runForMs(5_050);
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+        Call conversion = exchange.sendRequest(createReplace(close, 6, "101"));
+        while (exchange.getGateway(0).isReady()) {
+            runForMs(10);
+        }
+
+        Call reduction = exchange.sendRequest(createReplace(close, 5, "150"));
+        runForMs(20);
+        exchange.getCluster().healFaults();
+        exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+        runForMs(2_000);
+
+        assertThat(conversion.getReason()).isEqualTo(Reason.NONE);
+        assertThat(reduction.getReason()).isEqualTo(Reason.CREDIT_UNAVAILABLE);
+    }
+
     private void assertReplaces(int quantity, Reason expectedConversionReason) {
         Call conversion = exchange.sendRequest(createReplace(close, 40, "101"));
         Call reduction = exchange.sendRequest(createReplace(close, quantity, "101"));

@@ -8,8 +8,12 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that meet a denial, a setting or an unconfirmed replace which no longer holds. */
 class OutdatedStateTest extends ScriptedTest {
@@ -38,6 +42,48 @@ class OutdatedStateTest extends ScriptedTest {
 
         assertThat(exchange.getGateway(0).getHolder().getRequestCount() - requestCount)
                 .isLessThan(80);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B35: beyond the rate limit of repeated requests, a gateway rejects by an outdated denial",
+            withExceptions = AssertionError.class)
+    void orderThatFitsAfterAFloodAndACancelAtAnotherGatewayIsAccepted() {
+        for (int round = 0; round < 5; round++) {
+            var resting = createBuy(1, 10, "100");
+            assertSucceeds(resting);
+            for (int attempt = 0; attempt < 100; attempt++) {
+                exchange.executeRequest(createBuy(0, 5, "100"));
+            }
+            exchange.executeRequest(createCancel(resting));
+
+            var order = createBuy(0, 5, "100");
+            assertSucceeds(order, createCancel(order));
+        }
+    }
+
+    @Test
+    void orderThatFitsAfterACloseAtAnotherGatewayIsAccepted() {
+        for (int round = 0; round < 20; round++) {
+            assertSucceeds(createSell(COUNTERPARTY, 10, "100"), createBuy(1, 10, "100"));
+            assertSucceeds(createClosingSell(1, 10, "100"));
+            exchange.executeRequest(createBuy(0, 5, "100"));
+            long eventCount = exchange.getEvents().stream()
+                    .filter(event -> event.account() == 1)
+                    .count();
+            exchange.sendRequest(createOrder(COUNTERPARTY, 0, Side.BUY, Effect.CLOSE, 10, "100"));
+            exchange.getCluster()
+                    .getScheduler()
+                    .runUntil(
+                            () -> exchange.getEvents().stream()
+                                            .filter(event -> event.account() == 1)
+                                            .count()
+                                    > eventCount,
+                            TimeUnit.SECONDS.toNanos(1));
+
+            var order = createBuy(0, 5, "100");
+            assertSucceeds(order, createCancel(order));
+        }
     }
 
     @Test
@@ -99,6 +145,20 @@ class OutdatedStateTest extends ScriptedTest {
             runForMs(20);
         }
         healFaults();
+
+        assertThat(exchange.getLedger(0).getLots(0, 0, false)).isBetween(5L, 10L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 4})
+    void marketOrdersThatRaceTheRecallLoseNoMoreThanTheEquity(int intervalMs) {
+        assertSucceeds(createDeposit("500"), createBuy(COUNTERPARTY, 40, "86"));
+
+        for (int attempt = 0; attempt < 100; attempt++) {
+            exchange.sendRequest(createMarketSell());
+            runForMs(intervalMs);
+        }
+        exchange.waitUntilQuiescent();
 
         assertThat(exchange.getLedger(0).getLots(0, 0, false)).isBetween(5L, 10L);
     }
