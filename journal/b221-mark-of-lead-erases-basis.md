@@ -6,4 +6,11 @@
 
 **Cause.** An anchor resets the basis, and the lead's own anchor keeps no distance.
 
-**Open.** No fix was tried, for lack of time. The anchor could carry the basis. `MarkStabilityTest.fallOfAMarkedLeadWithABasisRaisesNoMark` is expected to fail.
+**Fix.** Only a settlement resets a basis. The lead's mark keeps it: the anchor's implied price is its price less the basis. A mark of another contract keeps as much as its own distance shows.
+A mark of a lead that has not traded as the lead yet decides its basis like a trade ([B224](b224-roll-misses-basis.md)), and the other marks are measured against the lead's lead average, which has no basis in it.
+
+**The same mistake elsewhere.** A listing copied the lead's pending mark without its basis.
+
+**Tests.** `MarkStabilityTest.fallOfAMarkedLeadWithABasisRaisesNoMark`, which was expected to fail, `contractListedDuringAMarkOfALeadWithABasisKeepsItsMark`, and `BasisPropertyTest`. The script passes.
+
+**Cost.** An operator cannot remove the lead's basis before the settlement. Marks of the other months set their distances from it.

@@ -402,7 +402,7 @@
     <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
     <field name="impliedPrice" id="7" type="int64" sinceVersion="3" description="By the lead trades, at the time of the trade. Unused for a lead trade"/>
     <field name="basis" id="8" type="int64" sinceVersion="4" description="The part of the price that implies nothing for other contracts"/>
-    <field name="basisAnchorStamp" id="9" type="int64" sinceVersion="4" description="Of the contract's anchor at its engine's latest trade. Any other anchor resets the basis"/>
+    <field name="basisAnchorStamp" id="9" type="int64" sinceVersion="4" description="Of the contract's anchor at its engine's latest trade. Any other anchor limits the basis to its own distance"/>
     <field name="limitVersion" id="10" type="int32" sinceVersion="4" description="For a lead trade, that of the latest ReferenceChange that widened limits in the product. Otherwise -1"/>
   </sbe:message>
 

@@ -88,15 +88,14 @@ final class CommandedMarks implements MarkSource {
     private Anchor selectAnchor(int lead) {
         Anchor pending = findPendingAnchor(lead);
         if (pending != null) {
-            return pending;
+            return pending.withImpliedPrice(pending.price() - marks.getBasis(lead));
         }
         Anchor anchor = events.getAnchor(lead);
-        boolean hasDistance = anchor.impliedPrice() != anchor.price();
-        if (!hasDistance && !marks.hasOwnMark(lead)) {
+        if (anchor.impliedPrice() == anchor.price() && !marks.hasOwnMark(lead)) {
             return anchor;
         }
-        Anchor current = createAnchor(tradingDay.getAsInt() - 1, getNextCommandStamp(lead), marks.getPrice(lead));
-        return hasDistance ? current.withImpliedPrice(marks.computeLeadAverage(lead)) : current;
+        return createAnchor(tradingDay.getAsInt() - 1, getNextCommandStamp(lead), marks.getPrice(lead))
+                .withImpliedPrice(marks.computeLeadAverage(lead));
     }
 
     private @Nullable Anchor findPendingAnchor(int contract) {

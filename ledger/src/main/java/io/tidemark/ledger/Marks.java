@@ -125,6 +125,10 @@ final class Marks {
         return calculator.computeLeadAverage(contract);
     }
 
+    long getBasis(int contract) {
+        return calculator.getBasis(contract);
+    }
+
     int getNextLimitVersion() {
         return calculator.getNextLimitVersion();
     }

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
 class MarkStabilityTest {
@@ -49,9 +48,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B221: an operator's mark of the lead erases its basis",
-            withExceptions = AssertionError.class)
     void fallOfAMarkedLeadWithABasisRaisesNoMark() {
         market.closeLots("NEXT", 500, "108");
         market.openLots("FRONT", 500, "100");
@@ -64,9 +60,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B224: a basis is missed if the new lead's earlier trade has left its window",
-            withExceptions = AssertionError.class)
     void rollKeepsABasisAfterManyLotsOfTheNextLead() {
         market.closeLots("NEXT", 2_000, "108");
         market.openLots("FRONT", 500, "100");
@@ -75,6 +68,83 @@ class MarkStabilityTest {
         market.openLots("NEXT", 1_000, "108");
 
         market.assertMarks("100", "108", "100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void rollKeepsABasisIfThePreviousLeadsOnlyTradeEndsItsLead(boolean isNewLeadMarked) {
+        market.closeLots("NEXT", 500, "108");
+        market.closeLots("FRONT", 1_000, "100");
+        if (isNewLeadMarked) {
+            market.completeCommand(createMark("NEXT", "108"));
+        }
+
+        market.openLots("NEXT", 1_000, "108");
+
+        market.assertMarks("100", "108", "100");
+    }
+
+    @Test
+    void oneLotOfThePreviousLeadErasesNoBasis() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("FRONT", 1, "108");
+
+        market.openLots("NEXT", 2_000, "108");
+
+        market.assertMarks("100", "108", "100");
+    }
+
+    @Test
+    void operatorsMarkOfThePreviousLeadOverridesItsTrades() {
+        market.closeLots("NEXT", 500, "93");
+        market.openLots("FRONT", 500, "100");
+        market.completeCommand(createMark("FRONT", "93"));
+
+        market.openLots("NEXT", 2_000, "93");
+
+        market.assertMarks("93", "93", "93");
+    }
+
+    @Test
+    void settlementEndsABasis() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "108");
+        market.completeCommand(new Command.Settle(null, List.of(), null, true, List.of()));
+        market.completeCommand(createMark("NEXT", "108"));
+
+        market.openLots("NEXT", 500, "108");
+
+        market.assertMarks("100", "108", "100");
+    }
+
+    @Test
+    void contractListedDuringAMarkOfALeadWithABasisKeepsItsMark() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "108");
+        market.cluster.isolateGroup(market.cluster.layout.getEngineGroup(0));
+        market.exchange.sendCommand(createMark("NEXT", "108"));
+        market.exchange.executeCommand(createListing("NEW", 1));
+        market.healChannels();
+        List<Long> expectedMarks = market.listMarks();
+
+        market.openLots("NEXT", 500, "108");
+
+        assertThat(market.listMarks()).isEqualTo(expectedMarks);
+    }
+
+    @Test
+    void contractListedBeforeTheFirstTradeOfANewLeadKeepsItsMark() {
+        market.closeLots("NEXT", 500, "108");
+        market.closeLots("FRONT", 1_000, "100");
+        market.completeCommand(createListing("NEW", 1));
+        market.assertMarks("100", "108", "100", "108");
+
+        market.openLots("NEXT", 500, "108");
+
+        market.assertMarks("100", "108", "100", "108");
     }
 
     @Test

@@ -13,7 +13,7 @@ import java.io.IOException;
  * @param stamp orders it among trades. It is 0 for an anchor that precedes all trades and operators' marks
  * @param commandStamp orders it among anchors. Shard 0 assigns it to a command, which can reach its engine after a later one has reached
  *     another. Otherwise it is {@code stamp}
- * @param impliedPrice what the lead's mark implied for the contract when an operator set {@code price}. Otherwise it is {@code price}
+ * @param impliedPrice what the lead average of the lead implied for the contract when an operator set {@code price}. Otherwise it is {@code price}
  * @param revision counts the computations of {@code impliedPrice}. It is 0 unless an operator set {@code price}
  */
 public record Anchor(
@@ -70,6 +70,11 @@ public record Anchor(
     /** Returns whether the two anchors are versions of one mark. */
     public boolean isSameMark(Anchor other) {
         return closedDay == other.closedDay && commandStamp == other.commandStamp && price == other.price;
+    }
+
+    /** Returns how far {@code price} is above {@code impliedPrice}. */
+    long getDistance() {
+        return price - impliedPrice;
     }
 
     public Anchor withStamp(long newStamp) {

@@ -22,6 +22,9 @@ final class ContractEvents {
     /** The latest trades that the engine took for lead trades. */
     final TradeWindow claimedWindow = new TradeWindow(FULL_SHARE);
 
+    /** The samples of {@link BasisEvidence}, each with its distance as the price. They are not in the feed. */
+    final TradeWindow distanceSamples = new TradeWindow(MarkEvents.MEDIAN_SHARE);
+
     final OpenInterestLevels levels = new OpenInterestLevels();
 
     /** The engine's versions of the provisional trades, as messages. They take effect together, with its first {@code OpenInterest}. */
@@ -87,6 +90,7 @@ final class ContractEvents {
     void writeSnapshot(DataOutput output) throws IOException {
         window.writeSnapshot(output);
         claimedWindow.writeSnapshot(output);
+        distanceSamples.writeSnapshot(output);
         levels.writeSnapshot(output);
         Snapshots.writeEach(output, replacements, message -> Snapshots.writeBytes(output, message));
         output.writeBoolean(isProvisional);
@@ -96,6 +100,7 @@ final class ContractEvents {
     void readSnapshot(DataInput input) throws IOException {
         window.readSnapshot(input);
         claimedWindow.readSnapshot(input);
+        distanceSamples.readSnapshot(input);
         levels.readSnapshot(input);
         Snapshots.readEach(input, () -> replacements.add(Snapshots.readBytes(input)));
         isProvisional = input.readBoolean();

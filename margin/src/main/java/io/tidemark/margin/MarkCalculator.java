@@ -7,7 +7,6 @@ import static io.tidemark.margin.TradeWindow.NOT_LEAD;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /**
@@ -23,6 +22,7 @@ import org.agrona.DirectBuffer;
 public final class MarkCalculator {
     private final MarkEvents events = new MarkEvents();
     private final MarkTerms terms = new MarkTerms();
+    private final BasisEvidence basisEvidence = new BasisEvidence(events, terms);
 
     /** Has room for single lots and the missing share. */
     private final WeightedValues prices = new WeightedValues(2 * MarkEvents.MAX_BASE_LOTS + 1);
@@ -89,6 +89,9 @@ public final class MarkCalculator {
         boolean isLead = events.isLeadWith(contract, openInterest);
         trade.limitVersion = isLead ? terms.getLimitVersion(events.getProduct(contract)) : NOT_LEAD;
         trade.impliedPrice = isLead ? 0 : computeLeadAverage(contract);
+        if (!isLead) {
+            basisEvidence.recordSamples(contract, price);
+        }
         trade.basis = isLead ? computeLeadBasis(contract, price) : events.getBasis(contract);
         events.recordTrade(trade);
     }
@@ -220,10 +223,13 @@ public final class MarkCalculator {
 
     private long computeAnchorImpliedPrice(int contract, Anchor anchor) {
         int lead = events.getLead(contract);
-        if (lead == contract || terms.isExpired(lead) || events.getAnchor(lead).closedDay() != anchor.closedDay()) {
+        if (terms.isExpired(lead) || events.getAnchor(lead).closedDay() != anchor.closedDay()) {
             return anchor.price();
         }
-        long leadPrice = computeMark(lead) - events.getBasis(lead);
+        if (lead == contract) {
+            return anchor.price() - computeLeadBasis(contract, anchor.price());
+        }
+        long leadPrice = computeLeadAverage(lead);
         TradeWindow leadWindow = events.getLeadWindow(contract);
         if (leadWindow.isAtOrAfter(leadWindow.getTradeCount() - 1, anchor.closedDay(), anchor.stamp() + 1)) {
             // This part of a product's mark has waited for its listing. The lead's part shows the price before those
@@ -239,58 +245,21 @@ public final class MarkCalculator {
     }
 
     /**
-     * Returns the basis of a lead trade at {@code price}. A new lead's own mark may also have anticipated a move of the whole product, so it
-     * is a basis only as far as its prices before and after the previous lead's last trades both differ from those. One lot at an outdated
-     * price shows nothing, so those trades have the previous lead's least minimum volume.
+     * Returns the basis of the lead for a trade or an operator's mark at {@code price}. It changes only when the contract takes the lead, as
+     * far as both its mark and the {@link BasisEvidence} show.
      */
     private long computeLeadBasis(int contract, long price) {
         long basis = events.getBasis(contract);
         TradeWindow leadWindow = events.getLeadWindow(contract);
-        int latest = leadWindow.getTradeCount() - 1;
-        boolean hasLeadTrade = hasTradeAfterAnchor(leadWindow, contract);
-        if (hasLeadTrade && leadWindow.getContract(latest) == contract) {
+        if (hasTradeAfterAnchor(leadWindow, contract)
+                && leadWindow.getContract(leadWindow.getTradeCount() - 1) == contract) {
             return basis;
         }
-        long change = computeMark(contract) - averageLeadTrades(contract, basis);
-        Anchor anchor = events.getAnchor(contract);
-        if (!hasLeadTrade) {
-            // An operator's mark that agrees with the previous lead substitutes for that lead's trades.
-            boolean isLeadMarked = change != 0
-                    && IntStream.of(events.getContracts(events.getProduct(contract)))
-                            .mapToObj(events::getAnchor)
-                            .anyMatch(other -> other.commandStamp() >= anchor.commandStamp()
-                                    && other.price() == other.impliedPrice());
-            change = selectMedian(0, change, isLeadMarked ? anchor.price() - anchor.impliedPrice() : 0);
-            return basis + selectMedian(0, change, price - anchor.impliedPrice());
-        }
-        int oldest = latest;
-        for (long missingLots = events.getBaseLots(leadWindow.getContract(latest));
-                (missingLots -= leadWindow.getQuantity(oldest)) > 0;
-                oldest--) {
-            if (!events.isAfterAnchor(leadWindow, oldest - 1, contract)
-                    || leadWindow.getContract(oldest - 1) != leadWindow.getContract(latest)) {
-                return basis;
-            }
-        }
-        TradeWindow window = events.getWindow(contract);
-        int before = window.getTradeCount() - 1;
-        while (window.isAtOrAfter(before, leadWindow.getClosedDay(oldest), leadWindow.getStamp(oldest))) {
-            before--;
-        }
-        boolean hasTradeBefore = events.isAfterAnchor(window, before, contract);
-        if (!hasTradeBefore) {
-            change = selectMedian(0, change, anchor.price() - anchor.impliedPrice());
-        }
-        for (int index = oldest; index <= latest; index++) {
-            long leadPrice = basis
-                    + convertLeadPrice(
-                            contract, leadWindow, index, leadWindow.getPrice(index) - leadWindow.getBasis(index));
-            change = selectMedian(0, change, price - leadPrice);
-            change = hasTradeBefore ? selectMedian(0, change, window.getPrice(before) - leadPrice) : change;
-        }
+        basisEvidence.recordSamples(contract, price);
+        long markDistance = basis + computeMark(contract) - averageLeadTrades(contract, basis);
         Contract widest = terms.getWidestTerms(contract);
         long range = widest.upperLimit() - widest.lowerLimit();
-        return selectMedian(-range, range, basis + change);
+        return selectMedian(-range, range, selectMedian(basis, markDistance, basisEvidence.computeDistance(contract)));
     }
 
     private long averageLeadTrades(int contract, long basis) {
@@ -352,7 +321,7 @@ public final class MarkCalculator {
                 events.getAnchor(contract).price());
     }
 
-    private static long convertPrice(Contract target, Contract traded, long price, long anchorPrice) {
+    static long convertPrice(Contract target, Contract traded, long price, long anchorPrice) {
         return target.clampToLimits(
                 target.followMove(target.settlementPrice(), traded, traded.settlementPrice(), price), anchorPrice);
     }
@@ -362,7 +331,7 @@ public final class MarkCalculator {
         return selectMedian(price, targetPrice, price + move);
     }
 
-    private static long selectMedian(long first, long second, long third) {
+    static long selectMedian(long first, long second, long third) {
         return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
     }
 }

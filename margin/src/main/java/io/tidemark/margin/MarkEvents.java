@@ -233,13 +233,18 @@ public final class MarkEvents {
         return leadWindows[product];
     }
 
-    /** Returns the basis of the contract's latest trade. An anchor resets it, also one that had not reached the trade's engine. */
+    /**
+     * Returns the basis of the contract's latest trade of the day. An anchor that followed it, or had not reached its engine, keeps as much of
+     * the basis as the anchor's own distance shows.
+     */
     long getBasis(int contract) {
         ContractEvents own = contractEvents[contract];
+        Anchor anchor = anchors[contract];
         int latest = own.window.getTradeCount() - 1;
-        return own.basisAnchorStamp == anchors[contract].stamp() && isAfterAnchor(own.window, latest, contract)
-                ? own.window.getBasis(latest)
-                : 0;
+        long basis = own.window.isAtOrAfter(latest, anchor.closedDay(), 0) ? own.window.getBasis(latest) : 0;
+        return own.basisAnchorStamp == anchor.stamp() && isAfterAnchor(own.window, latest, contract)
+                ? basis
+                : MarkCalculator.selectMedian(0, basis, anchor.getDistance());
     }
 
     /** Like {@link #addTrade}, at the contract's engine. From its first trade on, no anchor sets the contract's open interest. */

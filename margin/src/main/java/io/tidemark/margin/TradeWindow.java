@@ -66,6 +66,11 @@ final class TradeWindow {
         return tradeCount;
     }
 
+    /** Returns whether earlier trades may have left the window. */
+    boolean isFull() {
+        return totalShare >= retainedShare;
+    }
+
     int getClosedDay(int index) {
         return (int) getField(index, CLOSED_DAY);
     }
@@ -120,7 +125,7 @@ final class TradeWindow {
     /** Ignores a repetition. */
     void addTrade(Trade trade) {
         int index = findInsertionIndex(trade);
-        if ((index > 0 && compareKeys(index - 1, trade) == 0) || (index == 0 && totalShare >= retainedShare)) {
+        if ((index > 0 && compareKeys(index - 1, trade) == 0) || (index == 0 && isFull())) {
             return;
         }
         int offset = insertRow(index);

@@ -17,8 +17,9 @@ import java.util.function.ToLongFunction;
 
 /** The marks of {@code docs/formats.md} for trades whose order is known, in a product without operators' marks. */
 final class MarkReplay {
-    /** {@code leadTradeCount} counts the earlier lead trades. */
+    /** {@code number} counts the earlier trades, and {@code leadTradeCount} the earlier lead trades. */
     private record Trade(
+            int number,
             Contract contract,
             BigDecimal price,
             long lots,
@@ -27,27 +28,38 @@ final class MarkReplay {
             int leadTradeCount,
             BigDecimal basis) {}
 
+    /** The distance that a contract showed around the trade with {@code number}. */
+    private record Sample(int number, BigDecimal distance, long share) {}
+
     private record AverageKey(Contract contract, int leadTradeCount, BigDecimal basis) {}
 
     private final ToLongFunction<Contract> baseLots;
     private final List<Trade> leadTrades = new ArrayList<>();
     private final Map<Contract, List<Trade>> tradesByContract = new HashMap<>();
     private final Map<Contract, BigDecimal> bases = new HashMap<>();
+    private final Map<Contract, List<Sample>> samplesByContract = new HashMap<>();
     private final Map<AverageKey, BigDecimal> averages = new HashMap<>();
+    private int tradeCount;
 
     /** {@code baseLots} returns a contract's least minimum volume. */
     MarkReplay(ToLongFunction<Contract> baseLots) {
         this.baseLots = baseLots;
     }
 
-    void addTrade(Contract contract, BigDecimal price, long lots, long share, boolean isLead) {
-        if (isLead) {
-            BigDecimal range = contract.upperLimit().subtract(contract.lowerLimit());
-            bases.put(
-                    contract,
-                    selectMedian(range.negate(), range, getBasis(contract).add(computeBasisChange(contract, price))));
+    /** {@code largestOther} is the largest other contract of the product, or {@code contract} if there is none. */
+    void addTrade(Contract contract, BigDecimal price, long lots, long share, boolean isLead, Contract largestOther) {
+        Contract previousLead = leadTrades.isEmpty()
+                ? null
+                : leadTrades.get(leadTrades.size() - 1).contract();
+        boolean hasLed = contract.equals(previousLead);
+        if (!isLead || !hasLed) {
+            recordSamples(contract, price, previousLead == null || hasLed ? largestOther : previousLead);
         }
-        var trade = new Trade(contract, price, lots, share, isLead, leadTrades.size(), getBasis(contract));
+        if (isLead && !hasLed) {
+            bases.put(contract, computeNewBasis(contract));
+        }
+        var trade =
+                new Trade(tradeCount++, contract, price, lots, share, isLead, leadTrades.size(), getBasis(contract));
         getTrades(contract).add(trade);
         if (isLead) {
             leadTrades.add(trade);
@@ -71,37 +83,58 @@ final class MarkReplay {
         return ProductTrades.findMedian(sharesByPrice);
     }
 
-    private BigDecimal computeBasisChange(Contract contract, BigDecimal price) {
-        int oldest = leadTrades.size();
-        Contract previousLead =
-                oldest == 0 ? contract : leadTrades.get(oldest - 1).contract();
-        if (previousLead.equals(contract)) {
-            return ZERO;
-        }
-        for (long lots = 0;
-                lots < baseLots.applyAsLong(previousLead);
-                lots += leadTrades.get(--oldest).lots()) {
-            if (oldest == 0 || !leadTrades.get(oldest - 1).contract().equals(previousLead)) {
-                return ZERO;
+    private void recordSamples(Contract contract, BigDecimal price, Contract reference) {
+        List<Sample> samples = samplesByContract.computeIfAbsent(contract, key -> new ArrayList<>());
+        int latestNumber =
+                samples.isEmpty() ? -1 : samples.get(samples.size() - 1).number();
+        int insertionIndex = samples.size();
+        List<Trade> ownTrades = getTrades(contract);
+        List<Trade> referenceTrades = reference.equals(contract) ? List.of() : getTrades(reference);
+        long lots = baseLots.applyAsLong(reference);
+        int before = ownTrades.size() - 1;
+        long laterShare = 0;
+        long missingShare = MEDIAN_SHARE;
+        for (int index = referenceTrades.size() - 1;
+                index >= 0 && missingShare > 0 && referenceTrades.get(index).number() > latestNumber;
+                index--) {
+            Trade trade = referenceTrades.get(index);
+            while (before >= 0
+                    && laterShare < MEDIAN_SHARE
+                    && ownTrades.get(before).number() > trade.number()) {
+                laterShare += ownTrades.get(before--).share();
             }
-        }
-        int firstEvidence = oldest;
-        List<Trade> earlierTrades = new ArrayList<>();
-        visitLatest(getTrades(contract), MEDIAN_SHARE, (trade, share) -> {
-            if (trade.leadTradeCount() + (trade.isLead() ? 1 : 0) <= firstEvidence) {
-                earlierTrades.add(trade);
+            if (laterShare >= MEDIAN_SHARE) {
+                return;
             }
-        });
-        if (earlierTrades.isEmpty()) {
-            return ZERO;
+            BigDecimal impliedPrice = convertPrice(trade, contract);
+            BigDecimal priceAfter =
+                    before + 1 < ownTrades.size() ? ownTrades.get(before + 1).price() : price;
+            BigDecimal distance = selectMedian(
+                    getBasis(contract),
+                    before < 0 ? ZERO : ownTrades.get(before).price().subtract(impliedPrice),
+                    priceAfter.subtract(impliedPrice));
+            long share = (trade.lots() * FULL_SHARE + lots - 1) / lots;
+            samples.add(insertionIndex, new Sample(trade.number(), distance, share));
+            missingShare -= share;
         }
-        BigDecimal change = computeMark(contract).subtract(getAverage(contract, leadTrades.size(), getBasis(contract)));
-        for (Trade leadTrade : leadTrades.subList(oldest, leadTrades.size())) {
-            BigDecimal leadPrice = convertPrice(leadTrade, contract).add(getBasis(contract));
-            change = selectMedian(ZERO, change, price.subtract(leadPrice));
-            change = selectMedian(ZERO, change, earlierTrades.get(0).price().subtract(leadPrice));
+    }
+
+    private BigDecimal computeNewBasis(Contract contract) {
+        BigDecimal basis = getBasis(contract);
+        List<Sample> samples = samplesByContract.getOrDefault(contract, List.of());
+        NavigableMap<BigDecimal, Long> sharesByDistance = new TreeMap<>();
+        long missingShare = MEDIAN_SHARE;
+        for (int index = samples.size() - 1; index >= 0 && missingShare > 0; index--) {
+            long share = Math.min(missingShare, samples.get(index).share());
+            sharesByDistance.merge(samples.get(index).distance(), share, Long::sum);
+            missingShare -= share;
         }
-        return change;
+        sharesByDistance.merge(basis, missingShare, Long::sum);
+        BigDecimal markDistance =
+                basis.add(computeMark(contract)).subtract(getAverage(contract, leadTrades.size(), basis));
+        BigDecimal range = contract.upperLimit().subtract(contract.lowerLimit());
+        return selectMedian(
+                range.negate(), range, selectMedian(basis, markDistance, ProductTrades.findMedian(sharesByDistance)));
     }
 
     /** Returns the average of what the first {@code leadTradeCount} lead trades imply for {@code contract}, with {@code basis} added. */

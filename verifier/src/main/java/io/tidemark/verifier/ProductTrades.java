@@ -5,7 +5,6 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
@@ -121,7 +120,7 @@ final class ProductTrades {
                         .map(countedTrades::get)
                         .flatMap(List::stream)
                         .anyMatch(trade -> trade.role() == Role.UNKNOWN)
-                || leads.stream().anyMatch(this::mayHaveMarkedBasis)) {
+                || leads.stream().anyMatch(this::mayHaveBasis)) {
             return Optional.empty();
         }
         BigDecimal moveSum = BigDecimal.ZERO;
@@ -158,28 +157,38 @@ final class ProductTrades {
             long openInterest = openInterests.merge(contract, trade.openInterestChange(), Long::sum);
             if (trade.isIndependent()) {
                 publishedInterests.put(contract, openInterest);
-                Contract lead = Collections.max(
-                                publishedInterests.entrySet(),
-                                Comparator.comparingDouble(entry -> (double) entry.getValue()
-                                        * entry.getKey().weight()))
-                        .getKey();
+                List<Contract> largestFirst = publishedInterests.entrySet().stream()
+                        .sorted(Comparator.comparingDouble(entry ->
+                                -(double) entry.getValue() * entry.getKey().weight()))
+                        .map(Map.Entry::getKey)
+                        .toList();
                 result.addTrade(
                         contract,
                         trade.price(),
                         trade.lots(),
                         computeShare(contract, trade, openInterest),
-                        lead.equals(contract));
+                        largestFirst.get(0).equals(contract),
+                        largestFirst.stream()
+                                .filter(other -> !other.equals(contract))
+                                .findFirst()
+                                .orElse(contract));
             }
         });
         return result;
     }
 
-    /** Returns whether operators' marks of {@code lead} and of a previous lead can have become a basis. */
-    private boolean mayHaveMarkedBasis(Contract lead) {
+    /** Returns whether {@code lead} can have taken the lead after trades or operators' marks of both itself and another contract. */
+    private boolean mayHaveBasis(Contract lead) {
         Map<Contract, LongSummaryStatistics> ranges = computeOpenInterestRanges();
-        return markedContracts.size() > 1
-                && markedContracts.contains(lead)
-                && findRole(lead, Objects.requireNonNull(ranges.get(lead)).getMin(), ranges) != Role.LEAD;
+        Map<Contract, List<CountedTrade>> countedTrades = countTrades();
+        return findRole(lead, Objects.requireNonNull(ranges.get(lead)).getMin(), ranges) != Role.LEAD
+                && (markedContracts.contains(lead)
+                        || countedTrades.getOrDefault(lead, List.of()).stream()
+                                .anyMatch(trade -> trade.role() != Role.LEAD))
+                && countedTrades.entrySet().stream()
+                        .anyMatch(other -> !other.getKey().equals(lead)
+                                && (markedContracts.contains(other.getKey())
+                                        || !other.getValue().isEmpty()));
     }
 
     private long computeShare(Contract contract, Trade trade, long openInterest) {

@@ -89,6 +89,21 @@ class ProductTradesTest {
     }
 
     @Test
+    void rollKeepsABasisAfterManyLotsAndAClosingTradeOfThePreviousLead() {
+        trades = new ProductTrades(Map.of(front, 100L, next, 90L, back, 0L));
+        addTrade(1, next, 95, 50);
+        addTrade(2, front, 100, 20, /* openInterestChange= */ -20);
+        addTrade(3, next, 95, 30, /* openInterestChange= */ -30);
+        addTrade(4, next, 95, 200);
+
+        addTrade(5, next, 95, 50, /* openInterestChange= */ 50);
+
+        assertThat(Stream.of(front, next, back).map(this::findMark))
+                .map(Optional::orElseThrow)
+                .containsExactly(100.0, 95.0, 102.0);
+    }
+
+    @Test
     void marksOfTwoContractsBeforeARollLeaveAThirdUnknown() {
         trades = new ProductTrades(Map.of(front, 100L, next, 90L, back, 0L));
         trades.addOperatorMark(front);

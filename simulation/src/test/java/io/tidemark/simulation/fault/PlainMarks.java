@@ -7,12 +7,11 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Effect;
 import java.math.BigInteger;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
@@ -23,6 +22,7 @@ import java.util.stream.Stream;
 /** The mark rule of docs/formats.md in its plainest form, which keeps every trade. */
 final class PlainMarks {
     private static final long FULL_SHARE = 1_000_000_000;
+    private static final long MEDIAN_SHARE = 2 * FULL_SHARE - 1;
 
     private record Trade(
             long number,
@@ -34,7 +34,12 @@ final class PlainMarks {
             long impliedPrice,
             long basis) {}
 
+    private record Sample(long number, long distance, long share) {}
+
     private final ReferenceData data;
+
+    /** By contract, and then by the number of the event. */
+    private final List<TreeMap<Long, Sample>> samples;
 
     /** Newest first. */
     private final Deque<Trade> trades = new ArrayDeque<>();
@@ -42,7 +47,6 @@ final class PlainMarks {
     private final long[] anchors;
     private final long[] anchorImpliedPrices;
     private final long[] anchorNumbers;
-    private final long[] bases;
     private final long[] openInterests;
     private final long[] publishedInterests;
     private long eventCount;
@@ -56,26 +60,32 @@ final class PlainMarks {
         anchorNumbers = new long[anchors.length];
         openInterests = exchange.computeOpenInterests();
         publishedInterests = openInterests.clone();
-        bases = new long[anchors.length];
+        samples = Stream.generate(TreeMap<Long, Sample>::new)
+                .limit(anchors.length)
+                .toList();
     }
 
     void setAnchor(int contract, long price) {
+        publishedInterests[contract] = openInterests[contract];
+        anchorImpliedPrices[contract] = computeStartPrice(contract, price);
         anchors[contract] = price;
         anchorNumbers[contract] = ++eventCount;
-        anchorImpliedPrices[contract] = price;
-        bases[contract] = 0;
-        publishedInterests[contract] = openInterests[contract];
-        int lead = findLead(contract);
-        List<Integer> untraded = streamProduct(contract)
+        streamProduct(contract)
                 .filter(other -> anchorNumbers[other] > 0
                         && streamTrades(other).noneMatch(trade -> trade.isLead() || trade.contract() == other))
-                .toList();
-        for (int other : untraded) {
-            anchorImpliedPrices[other] = other == lead
-                    ? anchors[other]
-                    : data.getContract(other)
-                            .roundToward(convertPrice(lead, computeMark(lead) - bases[lead], other), anchors[other]);
+                .forEach(other -> anchorImpliedPrices[other] = computeStartPrice(other, anchors[other]));
+    }
+
+    private long computeStartPrice(int contract, long price) {
+        int lead = findLead(contract);
+        if (lead == contract) {
+            return price - computeLeadBasis(contract, price);
         }
+        Contract target = data.getContract(contract);
+        Contract source = data.getContract(lead);
+        long impliedPrice = target.followMove(
+                target.settlementPrice(), source, source.settlementPrice(), averageLeadTrades(lead, 0));
+        return target.roundToward(target.clampToLimits(impliedPrice, price), price);
     }
 
     void addTrade(AuditedEvent first, AuditedEvent second) {
@@ -92,9 +102,10 @@ final class PlainMarks {
         }
         publishedInterests[contract] = openInterests[contract];
         boolean isLead = findLead(contract) == contract;
-        if (isLead) {
-            bases[contract] += computeBasisChange(contract, first.price());
+        if (!isLead) {
+            recordSamples(contract, first.price());
         }
+        long basis = isLead ? computeLeadBasis(contract, first.price()) : getBasis(contract);
         long volume = computeMinVolume(contract);
         long share = (first.quantity() * FULL_SHARE + volume - 1) / volume;
         trades.addFirst(new Trade(
@@ -105,16 +116,16 @@ final class PlainMarks {
                 share,
                 isLead,
                 averageLeadTrades(contract, 0),
-                bases[contract]));
+                basis));
     }
 
     long computeMark(int contract) {
         long implied = averageLeadTrades(contract, 0);
-        long adjusted = averageLeadTrades(contract, bases[contract]);
+        long adjusted = averageLeadTrades(contract, getBasis(contract));
         var sharesByPrice = new TreeMap<Long, Long>();
         long missingShare = visitLatest(
                 streamTrades(contract).filter(trade -> trade.contract() == contract),
-                2 * FULL_SHARE - 1,
+                MEDIAN_SHARE,
                 (trade, share) -> sharesByPrice.merge(
                         trade.isLead()
                                 ? adjusted
@@ -123,6 +134,10 @@ final class PlainMarks {
                         share,
                         Long::sum));
         sharesByPrice.merge(carryAnchor(contract, adjusted), missingShare, Long::sum);
+        return findWeightedMedian(sharesByPrice);
+    }
+
+    private static long findWeightedMedian(NavigableMap<Long, Long> sharesByPrice) {
         return sharesByPrice.keySet().stream()
                 .filter(price -> sharesByPrice.headMap(price, true).values().stream()
                                 .mapToLong(Long::longValue)
@@ -138,62 +153,103 @@ final class PlainMarks {
                 .filter(trade -> trade.isLead() && trade.contract() == contract)
                 .mapToLong(Trade::share)
                 .sum();
-        return bases[contract] == 0 && ownLeadShare >= FULL_SHARE ? average : carryAnchor(contract, average);
+        return getBasis(contract) == 0 && ownLeadShare >= FULL_SHARE ? average : carryAnchor(contract, average);
     }
 
     private long carryAnchor(int contract, long target) {
-        long distance = anchors[contract] - anchorImpliedPrices[contract];
+        long distance = getAnchorDistance(contract);
         return distance == 0
                 ? target
                 : computeMedian(LongStream.of(anchors[contract], target, averageLeadTrades(contract, 0) + distance));
     }
 
-    private long computeBasisChange(int contract, long price) {
-        List<Trade> leadTrades = streamTrades(contract).filter(Trade::isLead).toList();
-        long distance = anchors[contract] - anchorImpliedPrices[contract];
-        LongStream.Builder differences =
-                LongStream.builder().add(computeMark(contract) - averageLeadTrades(contract, bases[contract]));
-        if (leadTrades.isEmpty()) {
-            boolean isLeadMarked = streamProduct(contract)
-                    .anyMatch(other -> anchorNumbers[other] >= anchorNumbers[contract]
-                            && anchors[other] == anchorImpliedPrices[other]);
-            differences.add(isLeadMarked ? distance : 0);
-            return selectCommonPart(differences.add(price - anchorImpliedPrices[contract]));
-        }
-        List<Trade> evidence = new ArrayList<>();
-        while (evidence.stream().mapToLong(Trade::lots).sum()
-                < computeBaseLots(leadTrades.get(0).contract())) {
-            if (evidence.size() == leadTrades.size()
-                    || leadTrades.get(evidence.size()).contract()
-                            != leadTrades.get(0).contract()
-                    || leadTrades.get(0).contract() == contract) {
-                return 0;
-            }
-            evidence.add(leadTrades.get(evidence.size()));
-        }
-        // A trade that has left the median's window is no evidence.
-        List<Trade> window = new ArrayList<>();
-        visitLatest(
-                streamTrades(contract).filter(trade -> trade.contract() == contract),
-                2 * FULL_SHARE - 1,
-                (trade, share) -> window.add(trade));
-        Optional<Trade> before = window.stream()
-                .filter(trade ->
-                        trade.number() < evidence.get(evidence.size() - 1).number())
-                .findFirst();
-        for (Trade leadTrade : evidence) {
-            long leadPrice = convertPrice(leadTrade, contract) + bases[contract];
-            differences
-                    .add(price - leadPrice)
-                    .add(before.map(trade -> trade.price() - leadPrice).orElse(distance));
-        }
-        return selectCommonPart(differences);
+    private long getBasis(int contract) {
+        return streamOwnTrades(contract)
+                .findFirst()
+                .map(trade -> trade.number() > anchorNumbers[contract]
+                        ? trade.basis()
+                        : computeMedian(LongStream.of(0, trade.basis(), getAnchorDistance(contract))))
+                .orElse(0L);
     }
 
-    /** Returns the value nearest to 0 if all have the same sign, and otherwise 0. */
-    private static long selectCommonPart(LongStream.Builder values) {
-        LongSummaryStatistics range = values.build().summaryStatistics();
-        return Math.max(0, range.getMin()) + Math.min(0, range.getMax());
+    private long getAnchorDistance(int contract) {
+        return anchors[contract] - anchorImpliedPrices[contract];
+    }
+
+    private long computeLeadBasis(int contract, long price) {
+        long basis = getBasis(contract);
+        if (streamTrades(contract).filter(Trade::isLead).limit(1).anyMatch(trade -> trade.contract() == contract)) {
+            return basis;
+        }
+        recordSamples(contract, price);
+        var sharesByDistance = new TreeMap<Long, Long>();
+        long missingShare = MEDIAN_SHARE;
+        for (Sample sample : samples.get(contract).descendingMap().values()) {
+            long share = Math.min(missingShare, sample.share());
+            long bound = sample.number() < anchorNumbers[contract] ? getAnchorDistance(contract) : sample.distance();
+            sharesByDistance.merge(computeMedian(LongStream.of(basis, sample.distance(), bound)), share, Long::sum);
+            missingShare -= share;
+        }
+        sharesByDistance.merge(basis, missingShare, Long::sum);
+        long markDistance = basis + computeMark(contract) - averageLeadTrades(contract, basis);
+        return computeMedian(LongStream.of(basis, markDistance, findWeightedMedian(sharesByDistance)));
+    }
+
+    private void recordSamples(int contract, long price) {
+        Optional<Integer> found = trades.stream()
+                .filter(trade -> trade.isLead() && streamProduct(contract).anyMatch(other -> other == trade.contract()))
+                .findFirst()
+                .map(Trade::contract)
+                .filter(other -> other != contract)
+                .or(() -> streamBySize(contract)
+                        .filter(other -> other != contract)
+                        .findFirst());
+        if (found.isEmpty()) {
+            return;
+        }
+        int reference = found.get();
+        long latestNumber =
+                samples.get(contract).isEmpty() ? 0 : samples.get(contract).lastKey();
+        if (anchorNumbers[reference] > latestNumber) {
+            long impliedPrice = convertPrice(reference, anchors[reference] - getBasis(reference), contract);
+            addSample(contract, price, anchorNumbers[reference], impliedPrice, MEDIAN_SHARE);
+        }
+        long baseLots = computeBaseLots(reference);
+        streamOwnTrades(reference)
+                .takeWhile(trade -> trade.number() > latestNumber)
+                .limit(2 * baseLots)
+                .forEach(trade -> addSample(
+                        contract,
+                        price,
+                        trade.number(),
+                        convertPrice(trade, contract),
+                        (trade.lots() * FULL_SHARE + baseLots - 1) / baseLots));
+    }
+
+    private void addSample(int contract, long price, long number, long impliedPrice, long share) {
+        List<Trade> laterTrades = streamOwnTrades(contract)
+                .takeWhile(trade -> trade.number() > number)
+                .toList();
+        if (laterTrades.stream().mapToLong(Trade::share).sum() >= MEDIAN_SHARE) {
+            return;
+        }
+        Optional<Trade> before =
+                streamOwnTrades(contract).skip(laterTrades.size()).findFirst();
+        long basis = getBasis(contract);
+        long distanceBefore = anchorNumbers[contract] < number
+                        && before.filter(trade -> trade.number() > anchorNumbers[contract])
+                                .isEmpty()
+                ? getAnchorDistance(contract)
+                : before.map(trade -> trade.price() - impliedPrice).orElse(basis);
+        long priceAfter = laterTrades.isEmpty()
+                ? price
+                : laterTrades.get(laterTrades.size() - 1).price();
+        long distance = computeMedian(LongStream.of(basis, distanceBefore, priceAfter - impliedPrice));
+        samples.get(contract).put(number, new Sample(number, distance, share));
+    }
+
+    private Stream<Trade> streamOwnTrades(int contract) {
+        return trades.stream().filter(trade -> trade.contract() == contract);
     }
 
     private long averageLeadTrades(int contract, long basis) {
@@ -248,11 +304,14 @@ final class PlainMarks {
     }
 
     private int findLead(int contract) {
+        return streamBySize(contract).findFirst().orElseThrow();
+    }
+
+    /** Returns the contracts of the contract's product, the lead first. */
+    private Stream<Integer> streamBySize(int contract) {
         return streamProduct(contract)
-                .min(Comparator.<Integer>comparingLong(other -> -publishedInterests[other]
-                                * data.getContract(other).weight())
-                        .thenComparingInt(other -> other))
-                .orElseThrow();
+                .sorted(Comparator.comparingLong(other ->
+                        -publishedInterests[other] * data.getContract(other).weight()));
     }
 
     private long computeMinVolume(int contract) {
