@@ -13,5 +13,5 @@ would fail. So `1,500` across two columns that are both read is still two number
 
 **Tests.** `CsvReaderTest.refusesAnUnquotedGroupedNumber...` (two tests) failed without the fix.
 
-**Cost.** A file with an integer below 1,000 directly before an ignored column of 3 digits now needs quotes around one of them. Existing clusters read `exchange.bin`, and are not affected.
+**Cost.** A file with an integer below 1,000 directly before an ignored column of 3 digits now needs quotes around one of them, unless another row resolves it ([B262](b262-extra-column-refused.md)). Existing clusters read `exchange.bin`, and are not affected.
 The verifier has its own reader, and gets only files that the cluster has accepted.

@@ -121,6 +121,7 @@ public final class CsvReader {
 
     /** Runs {@code rowHandler} on each data row, and adds the file and line to its {@link InvalidInputException}. */
     public void forEachRow(Runnable rowHandler) {
+        var splitNumbers = new SplitNumberCheck(file, header.names());
         try {
             while (rows.hasNext()) {
                 int fieldCount = rows.next().getUsedFieldCount();
@@ -133,7 +134,7 @@ public final class CsvReader {
                 }
                 rowHandler.run();
                 if (header.separator() == ',') {
-                    SplitNumberCheck.checkRow(row, header.names());
+                    splitNumbers.addRow(row, getLineNumber());
                 }
             }
         } catch (InvalidInputException error) {
@@ -142,6 +143,7 @@ public final class CsvReader {
             Throwable cause = error.getCause() == null ? error : error.getCause();
             throw createError(file, getLineNumber(), "cannot be parsed: " + cause.getMessage());
         }
+        splitNumbers.checkAllRows();
     }
 
     public long getLineNumber() {

@@ -130,6 +130,17 @@ class CsvReaderTest {
     }
 
     @Test
+    void anotherRowShowsThatAnIgnoredColumnHoldsNumbersOfItsOwn() throws IOException {
+        assertThat(readRows("name,value,volume\nx,112,350\ny,110,15200")).containsExactly("x=112", "y=110");
+        assertThat(readRows("name,value,last\nx,112.5,110.25\ny,112,110.25")).containsExactly("x=112.5", "y=112");
+        for (String rows : List.of("x,112,350\ny,110,large", "x,112,350\ny,110,500", "x,112,000\ny,110,15200")) {
+            assertThatThrownBy(() -> readRows("name,value,volume\n" + rows))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContaining("f.csv:2: value '112'");
+        }
+    }
+
+    @Test
     void errorsNameTheFileLineAndColumn() {
         Map.of(
                         "",
