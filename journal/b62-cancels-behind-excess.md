@@ -23,9 +23,19 @@ reports an overload, the orders that do not fit fail as not sent. Only a [cancel
 **Cost.** A burst of over 1,024 orders enters in steps that double with each round trip. If 1,024 consecutive orders are all parked at the gateway, the orders behind them wait for a response, or pass at 50 a second.
 In an overload, an order can fail without an event.
 
+## The wait before the first rejection
+
+Since B230 a cancel passes the backlog. What remained of its wait was the rule that sent the whole backlog after 3 s, so that the gateway would see the overload. Two rules replace that:
+
+- While the gateway gives 1,024 responses in 0.4 s, an order waits up to its request timeout. A single burst is only delayed, and cancels keep passing it.
+- An order that finds the queue full while another has waited for 2.5 s starts the refusals. No single burst does that, and the gateway need not reject first.
+
+`SendWindowTest.orderWaitsUpToItsTimeoutOnlyWhileTheGatewayDrainsTheWindow` and `queueThatStillOverflowsAfterALongWaitStartsTheRefusals` pin both. [B253](b253-cancels-in-lasting-overload.md) has the figures.
+
 ## Still open
 
-- Until the gateway's first rejection, a cancel waits behind the flood. That follows a burst of `max_requests_in_flight`, which P80 lets pass, so it takes seconds on a cold or slow cluster.
+- `MemberClient` still sends its whole backlog when the gateway's leader is silent, or after 3 s with few responses and no full queue. A cancel then waits behind it.
+  Such a backlog may be a stall or a single burst, which must only delay.
 - FIX engines, `ClientCore` and other binary clients can still queue without a bound. No node can fix that: the cancel is in the sender's memory, and TCP delivers it only after the orders ahead.
   A cheaper rejection only raises the rate at which this starts.
 

@@ -83,7 +83,13 @@ final class ClientAgent implements CoreListener, AdminCaller {
         newOrderQuota = new Semaphore(config.queueCapacity());
         commandQuota = new Semaphore(config.queueCapacity());
         callQuota = new Semaphore(Math.max(config.queueCapacity(), getLayout().getGroupCount()));
-        core = new ClientCore(group -> config, options, directory.getDirectory(), this);
+        ClientConfig gatewayConfig =
+                config.withQueueCapacity(Math.min(2 * config.queueCapacity(), ClientConfig.MAX_QUEUE_CAPACITY));
+        core = new ClientCore(
+                group -> group < getLayout().gatewayCount() ? gatewayConfig : config,
+                options,
+                directory.getDirectory(),
+                this);
         backlogsByGateway = IntStream.range(0, getLayout().gatewayCount())
                 .mapToObj(gateway -> new GatewayBacklog(core, gateway, config.queueCapacity(), requestTimeout))
                 .toList();
@@ -149,10 +155,13 @@ final class ClientAgent implements CoreListener, AdminCaller {
         return orderRequests.createRequest(account.gateway(), expiry, sender);
     }
 
-    CompletableFuture<Reason> submitMassCancel(int gateway, PendingRequests.Sender sender) {
+    CompletableFuture<Reason> submitMassCancel(Directory.Account account, PendingRequests.Sender sender) {
+        int gateway = account.gateway();
         var request = commands.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
         submit(new Submission(
-                request.response, unused -> backlogsByGateway.get(gateway).addMassCancel(request), commandQuota));
+                request.response,
+                unused -> backlogsByGateway.get(gateway).addMassCancel(request, account.name()),
+                commandQuota));
         return request.response;
     }
 

@@ -4,53 +4,50 @@ import io.tidemark.client.core.ClientCore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The requests to one gateway that have no request id yet, because a new order among them waits for the {@link SendWindow}. They keep
- * their order, except that a cancel or a reducing replace passes other orders. Only the I/O thread may call.
+ * their order, except that a request which only removes risk passes the orders that it does not select. Only the I/O thread may call.
  */
 final class GatewayBacklog {
-    /** After this time an order is sent in any case, so that a gateway which has reported no overload sees the whole load. */
-    private static final Duration MAX_WAIT = Duration.ofSeconds(3);
-
+    /** {@code newOrder} is null for a replace. {@code cancels} follow this entry directly. */
     private record Entry(
             PendingRequests<?>.Request request,
+            OrderKey key,
             @Nullable Order newOrder,
-            @Nullable OrderKey replacedOrder) {}
+            List<PendingRequests<?>.Request> cancels) {}
 
-    private record OrderKey(String account, long orderId) {
-        OrderKey(Order order) {
-            this(order.account(), order.orderId());
-        }
-    }
+    private record OrderKey(String account, long orderId) {}
 
     private final Queue<Entry> entries = new ArrayDeque<>();
 
-    /** The number of new orders among the entries with each key. */
-    private final Map<OrderKey, Integer> waitingOrderCounts = new HashMap<>();
-
-    /** The number of replaces among the entries with each key. */
-    private final Map<OrderKey, Integer> waitingReplaceCounts = new HashMap<>();
+    // The latest entry of each kind with a key.
+    private final Map<OrderKey, Entry> waitingOrders = new HashMap<>();
+    private final Map<OrderKey, Entry> waitingReplaces = new HashMap<>();
 
     private final SendWindow window = new SendWindow(System.nanoTime());
     private final ClientCore core;
     private final int gateway;
     private final int capacity;
-    private final long maxWaitNs;
+    private final long requestTimeoutNs;
+    private int waitingCancelCount;
 
     // They are shared, because a stack trace for each order of a flood would delay the I/O thread.
     private final RequestNotSentException overloadError;
     private final RequestNotSentException capacityError;
 
+    /** New orders may take {@code capacity} slots. The queue of {@code core} needs as many again for the other requests. */
     GatewayBacklog(ClientCore core, int gateway, int capacity, Duration requestTimeout) {
         this.core = core;
         this.gateway = gateway;
         this.capacity = capacity;
-        maxWaitNs = Math.min(MAX_WAIT.toNanos(), requestTimeout.toNanos());
+        requestTimeoutNs = requestTimeout.toNanos();
         String name = core.getLayout().getGroupName(gateway);
         overloadError = new RequestNotSentException(name + " is overloaded", null);
         capacityError = new RequestNotSentException("the queue is full for " + name, null);
@@ -61,32 +58,55 @@ final class GatewayBacklog {
     }
 
     void addNewOrder(PendingRequests<?>.Request request, Order order) {
-        addEntry(new Entry(request, order, /* replacedOrder= */ null));
+        if (checkRoom(request, capacity)) {
+            addEntry(new Entry(request, new OrderKey(order.account(), order.orderId()), order, new ArrayList<>()));
+        } else if (!entries.isEmpty()) {
+            long nowNs = System.nanoTime();
+            window.recordOverflow(entries.element().request().getElapsedNs(nowNs), nowNs);
+        }
     }
 
     /** A reduction passes the waiting orders as a cancel does, but no earlier replace of its own order. */
     void addReplace(PendingRequests<?>.Request request, String account, long orderId, boolean isReduction) {
+        if (!checkRoom(request, 2L * capacity)) {
+            return;
+        }
         var key = new OrderKey(account, orderId);
-        if (isReduction && !waitingReplaceCounts.containsKey(key)) {
+        if (isReduction && !waitingReplaces.containsKey(key)) {
             request.sendTo(core);
         } else {
-            addEntry(new Entry(request, /* newOrder= */ null, key));
+            addEntry(new Entry(request, key, /* newOrder= */ null, List.of()));
         }
     }
 
-    /** The orders in the window may be waiting for credit, which a cancel must not. So it waits only behind its own order. */
+    /** The orders in the window may be waiting for credit, which a cancel must not. So it waits only for its own order. */
     void addCancel(PendingRequests<?>.Request request, String account, long orderId) {
-        if (waitingOrderCounts.containsKey(new OrderKey(account, orderId))) {
-            addEntry(new Entry(request, /* newOrder= */ null, /* replacedOrder= */ null));
-        } else {
+        if (!checkRoom(request, 2L * capacity)) {
+            return;
+        }
+        Entry order = waitingOrders.get(new OrderKey(account, orderId));
+        if (order == null) {
             request.sendTo(core);
+        } else {
+            order.cancels().add(request);
+            waitingCancelCount++;
         }
     }
 
-    /** A mass cancel covers the earlier orders, so it ends their wait. */
-    void addMassCancel(PendingRequests<?>.Request request) {
-        addEntry(new Entry(request, /* newOrder= */ null, /* replacedOrder= */ null));
-        sendAllRequests();
+    /** A mass cancel covers the earlier orders of {@code account}, so it ends their wait. */
+    void addMassCancel(PendingRequests<?>.Request request, String account) {
+        if (!checkRoom(request, 2L * capacity)) {
+            return;
+        }
+        for (int count = entries.size(); count > 0; count--) {
+            Entry entry = entries.remove();
+            if (entry.key().account().equals(account)) {
+                sendEntry(entry);
+            } else {
+                entries.add(entry);
+            }
+        }
+        request.sendTo(core);
     }
 
     /** Without a responsive leader, all requests wait in the core. */
@@ -98,59 +118,61 @@ final class GatewayBacklog {
                     : window.decideOrder(
                             entry.newOrder(), core.getNextRequestId(gateway), core.getAppliedRequestId(gateway), nowNs);
             if (decision == SendWindow.Decision.WAIT
-                    && entry.request().getElapsedNs(nowNs) < maxWaitNs
+                    && entry.request().getElapsedNs(nowNs) < window.getMaxWaitNs(requestTimeoutNs)
                     && core.isSessionResponsive(gateway)) {
                 return;
             }
-            removeFirst();
+            entries.remove();
             if (decision == SendWindow.Decision.REFUSE) {
                 entry.request().response.completeExceptionally(overloadError);
+                finishEntry(entry);
             } else {
-                entry.request().sendTo(core);
+                sendEntry(entry);
             }
         }
     }
 
     void sendAllRequests() {
         while (!entries.isEmpty()) {
-            removeFirst().request().sendTo(core);
+            sendEntry(entries.remove());
         }
     }
 
     void failAll(IOException error) {
-        while (!entries.isEmpty()) {
-            removeFirst().request().response.completeExceptionally(error);
+        for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
+            entry.request().response.completeExceptionally(error);
+            entry.cancels().forEach(cancel -> cancel.response.completeExceptionally(error));
         }
     }
 
-    /** New orders leave room for the other requests. */
+    /** Fails {@code request} and returns false if {@code maxCount} requests wait here and in the core. */
+    private boolean checkRoom(PendingRequests<?>.Request request, long maxCount) {
+        long queuedCount = core.getNextRequestId(gateway) - core.getAppliedRequestId(gateway);
+        boolean hasRoom = entries.size() + waitingCancelCount + queuedCount < maxCount;
+        if (!hasRoom) {
+            request.response.completeExceptionally(capacityError);
+        }
+        return hasRoom;
+    }
+
     private void addEntry(Entry entry) {
-        long waitingCount = entries.size() + core.getNextRequestId(gateway) - core.getAppliedRequestId(gateway);
-        if (!entries.isEmpty() && waitingCount >= (entry.newOrder() == null ? 2L * capacity : capacity)) {
-            entry.request().response.completeExceptionally(capacityError);
-        } else {
-            entries.add(entry);
-            updateCounts(entry, 1);
-            sendDueRequests();
-        }
+        entries.add(entry);
+        getEntriesByKey(entry).put(entry.key(), entry);
+        sendDueRequests();
     }
 
-    private Entry removeFirst() {
-        Entry entry = entries.remove();
-        updateCounts(entry, -1);
-        return entry;
+    private void sendEntry(Entry entry) {
+        entry.request().sendTo(core);
+        finishEntry(entry);
     }
 
-    private void updateCounts(Entry entry, int change) {
-        if (entry.newOrder() != null) {
-            waitingOrderCounts.merge(new OrderKey(entry.newOrder()), change, GatewayBacklog::addCounts);
-        } else if (entry.replacedOrder() != null) {
-            waitingReplaceCounts.merge(entry.replacedOrder(), change, GatewayBacklog::addCounts);
-        }
+    private void finishEntry(Entry entry) {
+        getEntriesByKey(entry).remove(entry.key(), entry);
+        waitingCancelCount -= entry.cancels().size();
+        entry.cancels().forEach(cancel -> cancel.sendTo(core));
     }
 
-    /** Returns null for a sum of 0, which removes the key. */
-    private static @Nullable Integer addCounts(int count, int change) {
-        return count + change == 0 ? null : count + change;
+    private Map<OrderKey, Entry> getEntriesByKey(Entry entry) {
+        return entry.newOrder() == null ? waitingReplaces : waitingOrders;
     }
 }

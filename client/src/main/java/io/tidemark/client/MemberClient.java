@@ -99,7 +99,7 @@ public final class MemberClient implements AutoCloseable {
     public CompletableFuture<Reason> cancelAllOrders(String accountName) {
         Directory.Account account = resolveTradingAccount(accountName);
         return agent.submitMassCancel(
-                account.gateway(),
+                account,
                 core -> core.sendMassCancel(
                         account.gateway(),
                         account.member().index(),

@@ -33,6 +33,12 @@ final class SendWindow {
     /** The requests in the window may be applied, but wait for an engine or a shard. The response to one more order shows that. */
     private static final long PROBE_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
+    /** The longest delay that the gateway too attributes to a stall or a burst. */
+    private static final long MAX_STALL_NS = SECONDS.toNanos(3);
+
+    /** Precedes {@link #MAX_STALL_NS}, after which the whole backlog would be sent. */
+    private static final long MAX_OVERFLOW_WAIT_NS = MILLISECONDS.toNanos(2_500);
+
     private record Position(String account, String contract, Side side) {}
 
     private record Close(long requestId, long quantity) {}
@@ -68,6 +74,16 @@ final class SendWindow {
     }
 
     /**
+     * Notes an order that found the queue full, whose first request has waited for {@code waitNs}. That is a lasting overload, which the
+     * window can hide from the gateway.
+     */
+    void recordOverflow(long waitNs, long nowNs) {
+        if (waitNs >= MAX_OVERFLOW_WAIT_NS) {
+            recordRejection(waitNs, nowNs);
+        }
+    }
+
+    /**
      * Decides on {@code order}, which would get {@code requestId} while the gateway has applied the requests below {@code appliedId}. As
      * at the gateway, one close of each position passes an overload at a time. So does a smaller one, since the position may not cover the first.
      */
@@ -95,6 +111,15 @@ final class SendWindow {
         }
         closesByPosition.put(position, new Close(requestId, order.quantity()));
         return Decision.SEND;
+    }
+
+    /**
+     * Returns the time after which a waiting order is sent in any case. Later cancels then wait behind all such orders, so the time is short
+     * only while the gateway gives few responses.
+     */
+    long getMaxWaitNs(long requestTimeoutNs) {
+        boolean isDraining = Math.max(responseCount, previousResponseCount) >= MIN_SIZE;
+        return isDraining ? requestTimeoutNs : Math.min(MAX_STALL_NS, requestTimeoutNs);
     }
 
     private boolean isOverloaded(long nowNs) {

@@ -418,16 +418,46 @@ class MemberClientTest {
                 client.replaceOrder("A1", 1, secondQuantity, secondPrice),
                 client.cancelAllOrders("A1"));
 
-        List<Integer> templateIds = new ArrayList<>();
-        while (!templateIds.contains(MassCancelDecoder.TEMPLATE_ID)) {
-            UnsafeBuffer batch = leader.skipToFrame(RequestBatchDecoder.TEMPLATE_ID);
-            for (int offset = 0; offset < batch.capacity(); offset += Messages.getFixedLength(batch, offset)) {
-                templateIds.add(Messages.getTemplateId(batch, offset));
-            }
-        }
+        List<Integer> templateIds = listRequestsUpToMassCancel();
         assertThat(templateIds.subList(0, templateIds.lastIndexOf(NewOrderDecoder.TEMPLATE_ID)))
                 .filteredOn(templateId -> templateId == ReplaceOrderDecoder.TEMPLATE_ID)
                 .hasSize(expectedCount);
+    }
+
+    @Test
+    void cancelOfAWaitingOrderFollowsItAheadOfLaterOrders() throws Exception {
+        connectClient(group.createConfig());
+        var unusedFlood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
+
+        var unusedResponses = List.of(client.cancelOrder("A1", 3_000), client.cancelAllOrders("A1"));
+
+        List<Integer> templateIds = listRequestsUpToMassCancel();
+        assertThat(templateIds.indexOf(CancelOrderDecoder.TEMPLATE_ID)).isEqualTo(3_000);
+    }
+
+    @Test
+    void massCancelIsSentAlthoughOrdersHaveFilledTheQueue() throws Exception {
+        connectClient(group.createConfig().withQueueCapacity(2_048));
+        var flood = placeOrders(1, 2_048, Effect.OPEN);
+
+        var response = client.cancelAllOrders("A1");
+
+        assertThat(listOrderIdsBefore(MassCancelDecoder.TEMPLATE_ID)).hasSameSizeAs(flood);
+        assertThat(response).isNotDone();
+    }
+
+    @Test
+    void massCancelPassesTheWaitingOrdersOfOtherAccounts() throws Exception {
+        group.accountNames.add("A2");
+        connectClient(group.createConfig());
+        var unusedFlood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
+        var unusedOrder = client.placeOrder(Order.createMarket("A2", 9_999, "ESZ", Side.BUY, 1));
+
+        var unusedResponse = client.cancelAllOrders("A2");
+
+        assertThat(listOrderIdsBefore(MassCancelDecoder.TEMPLATE_ID))
+                .hasSizeLessThan(2 * SendWindow.MIN_SIZE)
+                .contains(9_999L);
     }
 
     @Test
@@ -513,6 +543,10 @@ class MemberClientTest {
         connectClient(group.createConfig().withQueueCapacity(1));
         var sent = placeAndExpectOrder(1);
 
+        assertThatThrownBy(placeOrders(2, 1, Effect.OPEN).get(0)::join)
+                .hasCauseInstanceOf(RequestNotSentException.class);
+        var unused = client.cancelOrder("A1", 1);
+        leader.expectMessage(new RequestBatchDecoder());
         assertThatThrownBy(client.cancelOrder("A1", 1)::join).hasCauseInstanceOf(RequestNotSentException.class);
         client.close();
 
@@ -651,6 +685,20 @@ class MemberClientTest {
                 }
             }
         }
+    }
+
+    /** Returns the template ids of the requests. */
+    private List<Integer> listRequestsUpToMassCancel() throws InterruptedException {
+        List<Integer> templateIds = new ArrayList<>();
+        while (!templateIds.contains(MassCancelDecoder.TEMPLATE_ID)) {
+            UnsafeBuffer batch = leader.skipToFrame(RequestBatchDecoder.TEMPLATE_ID);
+            for (int offset = Messages.getFixedLength(batch, 0);
+                    offset < batch.capacity();
+                    offset += Messages.getFixedLength(batch, offset)) {
+                templateIds.add(Messages.getTemplateId(batch, offset));
+            }
+        }
+        return templateIds;
     }
 
     private static List<Long> listOrderIds(UnsafeBuffer batch) {

@@ -43,6 +43,29 @@ class SendWindowTest {
     }
 
     @Test
+    void orderWaitsUpToItsTimeoutOnlyWhileTheGatewayDrainsTheWindow() {
+        long timeoutNs = MILLISECONDS.toNanos(10_000);
+        for (int count = 0; count < SendWindow.MIN_SIZE; count++) {
+            window.recordResponse(0);
+        }
+        assertThat(window.getMaxWaitNs(timeoutNs)).isEqualTo(timeoutNs);
+
+        window.recordResponse(MILLISECONDS.toNanos(800));
+
+        assertThat(window.getMaxWaitNs(timeoutNs)).isEqualTo(MILLISECONDS.toNanos(3_000));
+    }
+
+    @Test
+    void queueThatStillOverflowsAfterALongWaitStartsTheRefusals() {
+        window.recordOverflow(MILLISECONDS.toNanos(2_499), -1);
+        assertThat(window.decideOrder(OPEN, 60_000, 0, 0)).isNotEqualTo(Decision.REFUSE);
+
+        window.recordOverflow(MILLISECONDS.toNanos(2_500), 0);
+
+        assertThat(window.decideOrder(OPEN, 60_000, 0, 0)).isEqualTo(Decision.REFUSE);
+    }
+
+    @Test
     void refusalsEndTwoSecondsAfterTheLastRejection() {
         window.recordRejection(SLOW_NS, 0);
 

@@ -24,7 +24,7 @@ public record ClientConfig(
         @Nullable SSLContext tlsContext,
         Duration requestTimeout,
         int queueCapacity) {
-    private static final int MAX_QUEUE_CAPACITY = 1 << 24;
+    public static final int MAX_QUEUE_CAPACITY = 1 << 24;
 
     public ClientConfig {
         seeds = List.copyOf(seeds);
