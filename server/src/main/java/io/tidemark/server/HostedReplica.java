@@ -159,7 +159,11 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
             disk.syncDirectory();
         }
         return RoleService.open(
-                settings.createServiceContext(process.exchange(), process.opening(), environment),
+                settings.createServiceContext(
+                        process.exchange(),
+                        process.opening(),
+                        environment,
+                        process.memory().getMaxRetentionBytes()),
                 Worker.create("event-archive", agent),
                 process.replayerCache(),
                 openDisk(config.getArchiveDirectory()));

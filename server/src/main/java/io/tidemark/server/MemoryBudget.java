@@ -42,7 +42,7 @@ public final class MemoryBudget {
     /** The part of {@link #REPLICA_BYTES} that is for the index of the default retention. */
     private static final long DEFAULT_INDEX_BYTES = 8 * MIB;
 
-    /** The least number of copies with which old events are regenerated is one for this many gateways. */
+    /** Old events are regenerated with one copy for this many gateways, if the heap has room for their opening states. */
     private static final int GATEWAYS_PER_REPLAYER = 8;
 
     /** At a gateway's full FIX limits: 16 MiB of statuses, 24 MiB of further ids and 4 MiB of messages behind a gap. */
@@ -70,46 +70,65 @@ public final class MemoryBudget {
     private final long directBytes;
     private final int gatewayCount;
     private final int replayerCount;
+    private final long maxRetentionBytes;
 
     /** The gateways that share the memory for FIX. A gateway never loses all of its sessions. */
     private final Set<Integer> fixGroups = ConcurrentHashMap.newKeySet();
 
-    /** Refuses a {@code oldGenerationBytes} that would leave next to no capacity. */
-    MemoryBudget(Topology topology, ProcessConfig process, Exchange exchange, long oldGenerationBytes) {
+    /**
+     * Refuses an {@code oldGenerationBytes} that would leave next to no capacity. That minimum is the one of release 0.3.0, so that an
+     * upgrade needs no more memory. The copies and the log's index get only what exceeds it.
+     */
+    MemoryBudget(
+            Topology topology,
+            ProcessConfig process,
+            Exchange exchange,
+            long oldGenerationBytes,
+            long youngGenerationBytes) {
         layout = topology.layout();
         List<Role> roles = process.listReplicaIds().stream()
                 .map(id -> layout.getRole(ReplicaIds.getGroup(id)))
                 .toList();
         gatewayCount = Collections.frequency(roles, Role.GATEWAY);
-        int minReplayerCount = (gatewayCount + GATEWAYS_PER_REPLAYER - 1) / GATEWAYS_PER_REPLAYER;
-        long retentionBytes = topology.tuning().getLong(Setting.LOG_RETENTION_KIB) << 10;
-        long indexBytes = Math.max(0, retentionBytes / LOG_BYTES_PER_INDEX_BYTE - DEFAULT_INDEX_BYTES);
-        long gatewayStateBytes = estimateStateBytes(exchange, Role.GATEWAY);
         long eventCount = BitUtil.findNextPositivePowerOfTwo(topology.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         long openingBytes = PROCESS_BYTES
-                + MIN_INPUT_BYTES
                 + PROCESS_BYTES_PER_ACCOUNT * exchange.referenceData().getAccountCount()
                 + roles.stream()
-                        .mapToLong(role -> REPLICA_BYTES + indexBytes + estimateStateBytes(exchange, role))
+                        .mapToLong(role -> REPLICA_BYTES + estimateStateBytes(exchange, role))
                         .sum()
-                + gatewayCount * eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES)
-                + minReplayerCount * gatewayStateBytes;
+                + gatewayCount * eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES);
         long engineOrderCount = Collections.frequency(roles, Role.ENGINE) * getFullCapacity(Role.ENGINE);
-        if (gatewayCount == layout.gatewayCount()) {
-            // This heap then bounds all gateways, and each resting order is a live order of one.
-            engineOrderCount = Math.min(engineOrderCount, (long) gatewayCount * GATEWAY_CAPACITY);
-        }
-        long fullGatewayBytes = GATEWAY_CAPACITY * GATEWAY_ORDER_BYTES + FIX_ID_BYTES;
-        fullCapacityBytes =
-                ((gatewayCount + minReplayerCount) * fullGatewayBytes + engineOrderCount * ENGINE_ORDER_BYTES)
-                        / ORDER_SHARE;
-        long requiredBytes = openingBytes + (long) (MIN_CAPACITY_FACTOR * fullCapacityBytes);
+        long orderBytes = gatewayCount * GATEWAY_ORDER_BYTES * GATEWAY_CAPACITY + engineOrderCount * ENGINE_ORDER_BYTES;
+        long requiredBytes = openingBytes + (long) (MIN_CAPACITY_FACTOR * (orderBytes / ORDER_SHARE));
         if (oldGenerationBytes < requiredBytes) {
             throw new InvalidInputException(
                     "%s needs a heap of at least %d MiB besides the young generation, but has %d MiB; add memory or hosts, or set -Xmx"
                             .formatted(process.name(), requiredBytes / MIB + 1, oldGenerationBytes / MIB));
         }
-        long freeBytes = oldGenerationBytes - openingBytes;
+
+        if (gatewayCount == layout.gatewayCount()) {
+            // This heap then bounds all gateways, and each resting order is a live order of one.
+            engineOrderCount = Math.min(engineOrderCount, (long) gatewayCount * GATEWAY_CAPACITY);
+        }
+        int targetReplayerCount = (gatewayCount + GATEWAYS_PER_REPLAYER - 1) / GATEWAYS_PER_REPLAYER;
+        long fullGatewayBytes = GATEWAY_CAPACITY * GATEWAY_ORDER_BYTES + FIX_ID_BYTES;
+        fullCapacityBytes =
+                ((gatewayCount + targetReplayerCount) * fullGatewayBytes + engineOrderCount * ENGINE_ORDER_BYTES)
+                        / ORDER_SHARE;
+
+        // If MIN_INPUT_BYTES does not fit, PROCESS_BYTES has room for it.
+        long excessBytes = Math.max(0, oldGenerationBytes - requiredBytes - MIN_INPUT_BYTES);
+        // A copy is temporary. So the part that exceeds half of the excess may stay in the young generation.
+        long gatewayStateBytes = Math.max(1, estimateStateBytes(exchange, Role.GATEWAY));
+        int minReplayerCount =
+                (int) Math.min(targetReplayerCount, (excessBytes + youngGenerationBytes) / gatewayStateBytes);
+        long copyBytes = minReplayerCount * gatewayStateBytes;
+        excessBytes -= Math.max(copyBytes - youngGenerationBytes, Math.min(copyBytes, excessBytes / 2));
+
+        long retentionBytes = topology.tuning().getLong(Setting.LOG_RETENTION_KIB) << 10;
+        maxRetentionBytes = (DEFAULT_INDEX_BYTES + excessBytes / 2 / roles.size()) * LOG_BYTES_PER_INDEX_BYTE;
+        long indexBytes = Math.min(retentionBytes, maxRetentionBytes) / LOG_BYTES_PER_INDEX_BYTE - DEFAULT_INDEX_BYTES;
+        long freeBytes = requiredBytes - openingBytes + excessBytes - roles.size() * Math.max(0, indexBytes);
         // Further copies take half of what the full capacities leave.
         double replayerBytes = (gatewayStateBytes + fullGatewayBytes) / ORDER_SHARE;
         double surplusBytes = Math.max(0, freeBytes - fullCapacityBytes);
@@ -133,6 +152,11 @@ public final class MemoryBudget {
                 .orElse(Runtime.getRuntime().maxMemory());
     }
 
+    /** Returns the bytes that objects may occupy in this JVM once the old generation is full. */
+    static long readYoungGenerationLimit() {
+        return Math.max(0, Runtime.getRuntime().maxMemory() - readOldGenerationLimit());
+    }
+
     InputBudget createInputBudget() {
         return new InputBudget(
                 inputBytes, FileDescriptorBudget.getMaxConnectionCount(FileDescriptorBudget.readLimit()));
@@ -141,6 +165,11 @@ public final class MemoryBudget {
     /** Returns how many of the gateways may hold a copy of their state at once. */
     int getReplayerCount() {
         return replayerCount;
+    }
+
+    /** Returns the largest retention of each replica's log whose index fits. */
+    long getMaxRetentionBytes() {
+        return maxRetentionBytes;
     }
 
     /** Returns what the replica of {@code group} may hold once the exchange has {@code accountCount} accounts. Thread-safe. */

@@ -173,12 +173,35 @@ public final class Node implements AutoCloseable {
         }
     }
 
+    private void logLoweredLimits(MemoryBudget memory, List<ReplicaDefinition> replicas) {
+        long maxRetentionKib = memory.getMaxRetentionBytes() >> 10;
+        if (maxRetentionKib < topology.tuning().getLong(Setting.LOG_RETENTION_KIB)) {
+            LOG.warn(
+                    "{} lowers log_retention_kib to {}, because its heap has no room for a larger index",
+                    config.name(),
+                    maxRetentionKib);
+        }
+        if (memory.getReplayerCount() == 0
+                && replicas.stream()
+                        .anyMatch(replica -> topology.layout().getRole(replica.getGroup()) == Role.GATEWAY)) {
+            LOG.warn(
+                    "{} has no heap for a copy of a gateway, so a client that resumes behind the event ring gets a gap",
+                    config.name());
+        }
+    }
+
     private ProcessContext createContext(List<ReplicaDefinition> replicas) throws IOException {
         lockProcessDirectory(topology, config, resources);
         sharedLog = resources.add(new SharedLog(config, replicas, termination::completeExceptionally));
         Exchange exchange = Exchange.readBinaryFile(topology.exchangeFile());
         OpeningAllocation opening = NodeSettings.createOpeningAllocation(topology, exchange);
-        var memory = new MemoryBudget(topology, config, exchange, MemoryBudget.readOldGenerationLimit());
+        var memory = new MemoryBudget(
+                topology,
+                config,
+                exchange,
+                MemoryBudget.readOldGenerationLimit(),
+                MemoryBudget.readYoungGenerationLimit());
+        logLoweredLimits(memory, replicas);
         InputBudget inputBudget = memory.createInputBudget();
         NodeCredentials credentials = CredentialsReloader.readCompleteFile(topology.nodeCredentialsFile());
         var addresses = new CurrentAddresses(topology);

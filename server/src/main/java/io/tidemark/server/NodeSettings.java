@@ -63,8 +63,9 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
         return new OpeningAllocation(exchange, layout, topology.tuning().createAllocationPolicy());
     }
 
+    /** The log retains at most {@code maxRetentionBytes}, whatever the setting. */
     public ServiceContext createServiceContext(
-            Exchange exchange, OpeningAllocation opening, NodeEnvironment environment) {
+            Exchange exchange, OpeningAllocation opening, NodeEnvironment environment, long maxRetentionBytes) {
         return new ServiceContext(
                 topology.layout(),
                 exchange,
@@ -72,7 +73,7 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 topology.tuning().createAllocationPolicy(),
                 topology.createPreviousReleases(),
                 topology.tuning(),
-                createReplicaConfig(),
+                createReplicaConfig(maxRetentionBytes),
                 environment);
     }
 
@@ -113,11 +114,11 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
         return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 
-    private ReplicaConfig createReplicaConfig() {
+    private ReplicaConfig createReplicaConfig(long maxRetentionBytes) {
         Tuning tuning = topology.tuning();
         LogConfig logConfig = LogConfig.builder()
                 .setPipelineDepth(PIPELINE_DEPTH)
-                .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
+                .setRetentionBytes(Math.min(maxRetentionBytes, tuning.getLong(Setting.LOG_RETENTION_KIB) << 10))
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
                 .setBatchesFollowerApplies(true)
                 .setName(node.name())

@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryBudgetTest {
@@ -76,9 +77,18 @@ class MemoryBudgetTest {
         int stateCount = 48 + budget.getReplayerCount();
         double orderMib = capacity.maxOrderCount() * (192.0 * stateCount + 128 * 48) / (1 << 20);
         double openingMib = 160 + 68 * 16 + 48 * 22;
-        assertThat(orderMib + stateCount * 0.44 * capacity.fixIdPercent())
-                .isLessThan((oldGenerationMib - openingMib) * 2 / 3);
+        double heapShareMib = (oldGenerationMib - openingMib) * 2 / 3;
+        assertThat(orderMib + stateCount * 0.44 * capacity.fixIdPercent()).isLessThan(heapShareMib);
         assertThat(stateCount * (16 + 0.64 * capacity.fixFillPercent())).isLessThan(oldGenerationMib / 2.0);
+        // No limit is lower than the memory requires.
+        if (capacity.fixIdPercent() < 100) {
+            assertThat(orderMib + stateCount * 0.44 * (capacity.fixIdPercent() + 1))
+                    .isGreaterThan(0.99 * heapShareMib);
+        }
+        if (capacity.fixFillPercent() < 100) {
+            assertThat(stateCount * (16 + 0.64 * (capacity.fixFillPercent() + 1)))
+                    .isGreaterThan(oldGenerationMib / 2.0);
+        }
     }
 
     @Test
@@ -92,19 +102,60 @@ class MemoryBudgetTest {
     }
 
     @Test
-    void heapBelowTheIndexOfARaisedRetentionIsRefused() throws IOException {
+    void raisedRetentionIsLoweredUntilItsIndexAndTheOrdersFit() throws IOException {
         Path file = PlacedTopologies.createTopology(directory, new GroupLayout(48, 16, 4), 3)
                 .file();
         Files.writeString(file, Files.readString(file).replace("[tuning]", "[tuning]\nlog_retention_kib = 4194304"));
         Topology topology = Topology.read(file);
 
-        assertThatThrownBy(() -> new MemoryBudget(topology, topology.processes().get(0), EXCHANGE, 8L << 30))
+        var budget = new MemoryBudget(topology, topology.processes().get(0), EXCHANGE, 8L << 30, 0);
+
+        long indexMib = 68 * ((budget.getMaxRetentionBytes() >> 20) / 32 - 8);
+        double orderMib = budget.computeCapacity(0, 1, false).maxOrderCount() * (192.0 * 54 + 128 * 48) / (1 << 20);
+        assertThat(budget.getMaxRetentionBytes()).isBetween(1L << 30, 2L << 30);
+        assertThat(160 + 68 * 16 + 48 * 22 + indexMib + orderMib * 3 / 2).isLessThan(8_192);
+    }
+
+    /** Release 0.3.0 reports a need of 566 MiB for this node. The state of its gateway takes 264 MiB, and so does a copy. */
+    @ParameterizedTest
+    @CsvSource({"566, 32, 0", "566, 322, 1", "658, 322, 1", "866, 32, 1"})
+    void heapThatThePreviousReleaseAcceptedStartsWithTheCopiesThatFit(
+            long oldGenerationMib, long youngGenerationMib, int expectedReplayerCount) throws IOException {
+        MemoryBudget budget = createLargeGatewayBudget(oldGenerationMib, youngGenerationMib);
+
+        assertThat(budget.getReplayerCount()).isEqualTo(expectedReplayerCount);
+        assertThat(budget.getMaxRetentionBytes()).isGreaterThanOrEqualTo(256 << 20);
+        int orderCount = budget.computeCapacity(0, 90_000, false).maxOrderCount();
+        assertThat(orderCount).isGreaterThan(10_000);
+        assertThat(555 + 263 * expectedReplayerCount + orderCount * (2 * 192.0 + 128) / (1 << 20))
+                .isLessThan((double) (oldGenerationMib + youngGenerationMib));
+    }
+
+    @Test
+    void heapThatThePreviousReleaseRefusedIsRefused() {
+        assertThatThrownBy(() -> createLargeGatewayBudget(565, 322))
                 .isInstanceOf(InvalidInputException.class)
-                .hasMessageContaining("needs a heap of at least");
+                .hasMessageContaining("needs a heap of at least 566 MiB");
+    }
+
+    private MemoryBudget createLargeGatewayBudget(long oldGenerationMib, long youngGenerationMib) throws IOException {
+        var data = ReferenceData.builder()
+                .addProduct("X", "0.1", "0", 50, 50)
+                .addContract("X1", "X", 0, "10", "1", "100", "50", "150", "0", 1)
+                .addMember("M", "1000");
+        IntStream.range(0, 90_000).forEach(index -> data.addAccount("A" + index, "M", 0, ""));
+        Topology topology = PlacedTopologies.createTopology(directory, new GroupLayout(1, 1, 1), 3);
+        return new MemoryBudget(
+                topology,
+                topology.processes().get(0),
+                new Exchange(data.build()),
+                oldGenerationMib << 20,
+                youngGenerationMib << 20);
     }
 
     private MemoryBudget createFullSizeBudget(long oldGenerationBytes) throws IOException {
         Topology topology = PlacedTopologies.createTopology(directory, new GroupLayout(48, 16, 4), 3);
-        return new MemoryBudget(topology, topology.processes().get(0), EXCHANGE, oldGenerationBytes);
+        return new MemoryBudget(
+                topology, topology.processes().get(0), EXCHANGE, oldGenerationBytes, /* youngGenerationBytes= */ 0);
     }
 }

@@ -65,6 +65,9 @@ public final class ArchiveReader {
      * @throws InvalidInputException for a name or a day that the archive does not have
      */
     public @Nullable CompletableFuture<?> startQuery(AdminRequest<?> request) {
+        if (!isArchiveQuery(request)) {
+            return null;
+        }
         var rows = new ArchiveRows(ledger.get().getReferenceData());
         if (request instanceof ArchiveQuery.ListFills query) {
             return readPage(query.selection(), RecordType.FILL, rows::toFill);
@@ -74,14 +77,19 @@ public final class ArchiveReader {
             return readPage(query.selection(), RecordType.ACCOUNT_PROFIT, rows::toAccountProfit);
         } else if (request instanceof ArchiveQuery.ListSettledPositions query) {
             return readPage(query.selection(), RecordType.ACCOUNT_POSITION, rows::toSettledPosition);
-        } else if (request instanceof LedgerRequest.GetStatement query
-                && !ledger.get().hasStatements(query.tradingDay())) {
+        } else if (request instanceof LedgerRequest.GetStatement query) {
             return readStatement(query);
-        } else if (request instanceof LedgerRequest.ListStatements query
-                && !ledger.get().hasStatements(query.tradingDay())) {
-            return readStatementPage(query);
         }
-        return null;
+        return readStatementPage((LedgerRequest.ListStatements) request);
+    }
+
+    /** The state machine has only the recent statements. */
+    public boolean isArchiveQuery(AdminRequest<?> request) {
+        return request instanceof ArchiveQuery<?>
+                || (request instanceof LedgerRequest.GetStatement query
+                        && !ledger.get().hasStatements(query.tradingDay()))
+                || (request instanceof LedgerRequest.ListStatements page
+                        && !ledger.get().hasStatements(page.tradingDay()));
     }
 
     private <T> CompletableFuture<ArchivePage<T>> readPage(

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * state, behind a read barrier.
  *
  * @param resultFilter adapts the JSON of the result to the client
+ * @param slotRelease releases the limit that this call counts against. It runs once, no later than the reply
  * @param replySink receives the one {@code AdminReply}, on the event loop
  */
 record AdminCall(
@@ -37,12 +38,15 @@ record AdminCall(
         QueryBudget budget,
         long correlationId,
         UnaryOperator<byte[]> resultFilter,
+        Runnable slotRelease,
         Consumer<byte[]> replySink) {
     /** The parts of a long command that are submitted together, so that other commands find room between them. */
     private static final int PARTS_PER_BARRIER = 2;
 
+    private static final int MAX_ARCHIVE_READS_PER_MEMBER = 1;
+    private static final int MAX_ARCHIVE_READS_PER_OTHER_USER = 16;
+
     void start(byte[] json) {
-        budget.startQuery();
         worker.submit(() -> prepareRequest(json), Runnable::run);
     }
 
@@ -100,11 +104,35 @@ record AdminCall(
     private void onBarrier(AdminRequest<?> request, List<byte[]> remainingParts, boolean isCurrent) {
         if (!isCurrent) {
             sendError(AdminStatus.RETRY, "the node has lost the leadership");
-        } else if (remainingParts.isEmpty()) {
-            readResult(request);
-        } else {
+        } else if (!remainingParts.isEmpty()) {
             submitRequest(request, remainingParts);
+        } else if (service.isArchiveQuery(request)) {
+            readArchive(request);
+        } else {
+            readResult(request);
         }
+    }
+
+    /** A stalled volume holds a read for any time. So it counts against a limit of its own, which blocks no frame of the connection. */
+    private void readArchive(AdminRequest<?> request) {
+        if (!budget.tryStartArchiveRead(
+                identity.isMember() ? MAX_ARCHIVE_READS_PER_MEMBER : MAX_ARCHIVE_READS_PER_OTHER_USER)) {
+            sendError(AdminStatus.RETRY, "this user's earlier reads of the archive are still waiting");
+            return;
+        }
+        slotRelease.run();
+        new AdminCall(
+                        service,
+                        worker,
+                        clock,
+                        identity,
+                        isTokenValid,
+                        budget,
+                        correlationId,
+                        resultFilter,
+                        budget::finishArchiveRead,
+                        replySink)
+                .readResult(request);
     }
 
     private void readResult(AdminRequest<?> request) {
@@ -143,7 +171,7 @@ record AdminCall(
     }
 
     private void sendReply(byte[] reply) {
-        budget.finishQuery();
+        slotRelease.run();
         replySink.accept(reply);
     }
 }

@@ -216,17 +216,30 @@ final class AuthenticatedConnection implements Poller {
         FrameChecks.checkFrameEnd(call, offset + length);
         pendingCallCount++;
         parent.addPendingCallBytes(length);
-        registry.startAdminCall(identity, call.correlationId(), json, call.actingVersion(), reply -> {
+        queryBudget.startQuery();
+        Runnable slotRelease = () -> {
+            queryBudget.finishQuery();
             parent.addPendingCallBytes(-length);
-            finishCall(reply);
-        });
+            releaseCallSlot();
+        };
+        registry.startAdminCall(
+                identity, call.correlationId(), json, call.actingVersion(), slotRelease, this::sendReply);
     }
 
     private void finishCall(byte[] reply) {
+        releaseCallSlot();
+        sendReply(reply);
+    }
+
+    private void releaseCallSlot() {
         pendingCallCount--;
         if (isClosed) {
             close();
-        } else {
+        }
+    }
+
+    private void sendReply(byte[] reply) {
+        if (!isClosed) {
             output.sendReply(reply);
         }
     }

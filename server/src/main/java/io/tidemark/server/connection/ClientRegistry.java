@@ -187,7 +187,12 @@ public final class ClientRegistry implements Poller {
     }
 
     void startAdminCall(
-            Identity identity, long correlationId, byte[] json, int schemaVersion, Consumer<byte[]> replySink) {
+            Identity identity,
+            long correlationId,
+            byte[] json,
+            int schemaVersion,
+            Runnable slotRelease,
+            Consumer<byte[]> replySink) {
         UnaryOperator<byte[]> resultFilter = result -> PreviousResults.removeNewFields(schemaVersion, json, result);
         new AdminCall(
                         service,
@@ -198,6 +203,7 @@ public final class ClientRegistry implements Poller {
                         getQueryBudget(identity),
                         correlationId,
                         resultFilter,
+                        slotRelease,
                         replySink)
                 .start(json);
     }

@@ -2,7 +2,7 @@ package io.tidemark.server.events;
 
 import java.util.function.IntPredicate;
 
-/** The source of the events that have left the ring. One background thread calls it. */
+/** The source of the events that have left the ring. One thread calls it. */
 public interface EventArchive {
     /**
      * Returns about {@code maxByteCount} bytes of frames with the selected members' events from {@code position} on, or a

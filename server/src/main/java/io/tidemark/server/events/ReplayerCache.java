@@ -20,6 +20,10 @@ public final class ReplayerCache<T> {
         permits = new Semaphore(maxCount, /* fair= */ true);
     }
 
+    public int getMaxCount() {
+        return maxCount;
+    }
+
     /** Blocks until {@code owner} may hold a replayer, and returns its previous one unless that was evicted. */
     @Nullable
     T acquireReplayer(Object owner) {

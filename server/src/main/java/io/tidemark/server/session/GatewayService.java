@@ -18,8 +18,10 @@ import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.config.Setting;
+import io.tidemark.server.events.EventArchive;
 import io.tidemark.server.events.EventRing;
 import io.tidemark.server.events.EventStream;
+import io.tidemark.server.events.GapOnlyArchive;
 import io.tidemark.server.events.LogEventArchive;
 import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.LatencyHistogram;
@@ -65,10 +67,17 @@ public final class GatewayService extends RoleService {
         ring = new EventRing(context.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         Function<GatewayListener, PredecessorFactory> predecessors =
                 listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
-        var archive = new LogEventArchive(
-                context.environment().disk(), context.layout().getGroupCount(), factory, predecessors, replayers);
-        eventStream =
-                new EventStream(ring, archive, archiveWorker, () -> getReplica().requestHistoryRepair());
+        boolean canReplay = replayers.getMaxCount() > 0;
+        EventArchive archive = canReplay
+                ? new LogEventArchive(
+                        context.environment().disk(),
+                        context.layout().getGroupCount(),
+                        factory,
+                        predecessors,
+                        replayers)
+                : new GapOnlyArchive(this::getReplica);
+        Worker worker = canReplay ? archiveWorker : new Worker(archiveWorker.loop(), archiveWorker.loop());
+        eventStream = new EventStream(ring, archive, worker, () -> getReplica().requestHistoryRepair());
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
         admissionControl = new AdmissionControl(

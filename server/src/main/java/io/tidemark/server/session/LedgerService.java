@@ -86,6 +86,11 @@ final class LedgerService extends RoleService {
     }
 
     @Override
+    public boolean isArchiveQuery(AdminRequest<?> request) {
+        return archiveReader.isArchiveQuery(request);
+    }
+
+    @Override
     public CompletableFuture<?> startQuery(AdminRequest<?> request) {
         CompletableFuture<?> archivedResult = archiveReader.startQuery(request);
         return archivedResult == null ? super.startQuery(request) : archivedResult;

@@ -136,6 +136,11 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return Optional.empty();
     }
 
+    /** Returns whether {@link #startQuery} reads files for {@code request}. */
+    public boolean isArchiveQuery(AdminRequest<?> request) {
+        return false;
+    }
+
     /** Starts to read the result of {@code request}, which completes on the event loop. */
     public CompletableFuture<?> startQuery(AdminRequest<?> request) {
         return CompletableFuture.completedFuture(readResult(request));

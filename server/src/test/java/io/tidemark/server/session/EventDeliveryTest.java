@@ -149,6 +149,22 @@ class EventDeliveryTest {
     }
 
     @Test
+    void nodeWithoutHeapForAReplayerSendsTheCurrentStateAsAGap() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "128"), /* replayerCount= */ 0);
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        trader.sendOrders(ALPHA_ACCOUNT, 200);
+        trader.awaitEvents(200);
+
+        TestClient late = servers.openSession(GATEWAY, "ALPHA");
+
+        assertThat(late.awaitFrame(new ResumeGapDecoder()).nextPosition()).isEqualTo(200);
+        assertThat(late.awaitFrame(new AccountSnapshotDecoder()).orders().count())
+                .isEqualTo(200);
+        trader.sendOrders(ALPHA_ACCOUNT, 1);
+        assertThat(late.awaitEvents(1)).extracting(Event::sequence).containsExactly(201L);
+    }
+
+    @Test
     void quietMemberLearnsThePositionAndANewSessionMaySkipThePast() throws IOException {
         var servers = new SimulatedServers(directory, Map.of());
         TestClient quiet = servers.openSession(GATEWAY, "BETA");

@@ -16,6 +16,7 @@ import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -34,6 +35,9 @@ import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,10 +77,17 @@ public final class SimulatedServers {
     private final SimulatedCluster<StateMachine> cluster;
     private final Map<Integer, Server> servers = new TreeMap<>();
     private final List<TestClient> clients = new ArrayList<>();
+    private final int replayerCount;
     private long backgroundTaskNs;
     private long backgroundEndNs;
+    private boolean isArchiveStalled;
 
     public SimulatedServers(Path directory, Map<String, String> settings) throws IOException {
+        this(directory, settings, /* replayerCount= */ 1);
+    }
+
+    SimulatedServers(Path directory, Map<String, String> settings, int replayerCount) throws IOException {
+        this.replayerCount = replayerCount;
         Map<String, String> allSettings = new HashMap<>(settings);
         var plan = ClusterPlan.createLocal(
                 new GroupLayout(2, 1, 1), ClusterPlan.DEFAULT_BASE_PORT, Tuning.parse(allSettings));
@@ -112,6 +123,11 @@ public final class SimulatedServers {
     /** From now on all workers share one simulated thread, on which each task takes {@code duration}. */
     void setBackgroundTaskDuration(Duration duration) {
         backgroundTaskNs = duration.toNanos();
+    }
+
+    /** From now on no task of an archive volume completes. */
+    void stallArchives() {
+        isArchiveStalled = true;
     }
 
     public int awaitLeader(int group) {
@@ -190,6 +206,19 @@ public final class SimulatedServers {
         }
     }
 
+    private Disk createArchiveDisk(Disk disk) {
+        InvocationHandler handler = (proxy, method, arguments) -> {
+            try {
+                return isArchiveStalled && method.getName().equals("submitTask")
+                        ? null
+                        : method.invoke(disk, arguments);
+            } catch (InvocationTargetException error) {
+                throw error.getTargetException();
+            }
+        };
+        return (Disk) Proxy.newProxyInstance(Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, handler);
+    }
+
     @SuppressWarnings("unchecked") // The cluster only reads the state machine.
     private Replica<StateMachine> startServer(int node, NodeEnvironment environment) {
         var worker = new Worker(
@@ -197,10 +226,13 @@ public final class SimulatedServers {
         var settings = new NodeSettings(topology, topology.nodes().get(node), LogConfig.NO_REPLICA);
         RoleService service = RoleService.open(
                 settings.createServiceContext(
-                        EXCHANGE, NodeSettings.createOpeningAllocation(topology, EXCHANGE), environment),
+                        EXCHANGE,
+                        NodeSettings.createOpeningAllocation(topology, EXCHANGE),
+                        environment,
+                        Long.MAX_VALUE),
                 worker,
-                new ReplayerCache<>(1),
-                environment.disk());
+                new ReplayerCache<>(replayerCount),
+                createArchiveDisk(environment.disk()));
         var authenticator = new Authenticator(NodeCredentials.generate(credentials), TokenEdits.NONE, service);
         servers.put(
                 node,
