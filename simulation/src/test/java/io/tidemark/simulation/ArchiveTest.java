@@ -172,6 +172,30 @@ class ArchiveTest {
     }
 
     @Test
+    void shardThatTakesNoMessagesFencesNoGateway() {
+        createExchange(
+                LogConfig.builder().setBatchesFollowerApplies(true),
+                new ArchiveConfig(30, 1 << 10, 0, /* maxPendingBytes= */ 8 << 10));
+        exchange.start();
+        tradeLots(1);
+        listShardNodes().stream()
+                .filter(node -> !node.getReplica().isLeader())
+                .forEach(node -> node.getDisk().setApplyLatency(TimeUnit.SECONDS.toNanos(20)));
+        for (int count = 1; count < 400; count++) {
+            exchange.sendRequest(createOrder(COUNTERPARTY, Side.SELL, Effect.OPEN, 1, "100"));
+            exchange.sendRequest(createOrder(FIRST_ACCOUNT, Side.BUY, Effect.OPEN, 1, "100"));
+            exchange.runFor(Duration.ofMillis(2));
+        }
+
+        exchange.runFor(Duration.ofSeconds(15));
+        listShardNodes().forEach(node -> node.getDisk().resetApplyLatency());
+        exchange.runFor(Duration.ofSeconds(15));
+
+        assertThat(exchange.getLedger(0).getCounters().getValue("fences_total")).isZero();
+        assertThat(exchange.getGateway(0).isReady()).isTrue();
+    }
+
+    @Test
     void cursorStaysValidWhenItsSegmentMovesToAFile() {
         startExchange(256 << 10);
         tradeLots(1_500);

@@ -85,7 +85,7 @@ final class ChannelSender {
         monitor.update(ackPosition, backlog.getEndPosition(), nowNs);
         congestion.update(ackPosition, backlog.getEndPosition(), nowNs);
         boolean isBacklogLarge = backlog.getLength() > ChannelState.MAX_RESPONSIVE_BACKLOG_BYTES / 2;
-        if (monitor.isStalled() != isStallLogged || (isBacklogLarge && ackPosition > loggedAckPosition)) {
+        if (isLinkStalled() != isStallLogged || (isBacklogLarge && ackPosition > loggedAckPosition)) {
             logAck();
         }
     }
@@ -140,9 +140,14 @@ final class ChannelSender {
         return position <= ackPosition || boundary == position;
     }
 
+    /** A group that takes no messages has cut itself off. Its state machine must not attribute the silence to the peer. */
+    private boolean isLinkStalled() {
+        return monitor.isStalled() || !context.input().acceptsMessages();
+    }
+
     private void logAck() {
         loggedAckPosition = ackPosition;
-        isStallLogged = monitor.isStalled();
+        isStallLogged = isLinkStalled();
         context.input().addAcknowledgement(destinationGroup, ackPosition, isStallLogged);
     }
 }
