@@ -28,3 +28,5 @@ is limited by the same amount, since its closes and its opening orders could bot
 a replace with one takes a search. That was found by reading, and has no test of its own.
 
 **Cost.** On such a chain, each fill of a large account takes two passes over its portfolio.
+
+**Second fix.** At full size the chain still overloaded after a stall. That was [B181](b181-slower-maker-gateways.md), whose journal has the figures. Release 0.3.0 had 28,153 false rejects in 100,000 on that chain, in one run of 8 s.

@@ -17,4 +17,24 @@ The profiles have 27,609 and 27,900 samples. That run also prefetched the held l
 
 At df911ab, none of three runs at full size overloaded, but their p99 was 38 to 54 ms, where 1ded96d had 11 to 25. So this is only partly fixed.
 
-**Tests.** None of its own. `SteepChainTest` and `LargeHedgeTest` cover the changed paths.
+## Second fix
+
+**Cause.** Counters in the nodes showed it at full size. After any stall, a maker's slice is short for a round trip. Each of its requests then missed its estimate and took a search of 250 µs, which ended the estimate, so the next
+one needed the slack again. That took up to 3 cores of a node, delayed the refill, and kept the slice short. My first guess, a slower shard, was wrong: its CPU time is within 8% of 0.3.0's, in fewer entries.
+
+**Fix.** An account has 100 searches a second for a short slice. Beyond them, a request claims its estimate and waits, as it would for its margin. A failed claim decides nothing, and leads to a search.
+The first version let such an estimate cause a denial at another gateway, which is the older [B310](b310-estimate-causes-denial.md).
+
+| One run each, with the counters | Rejected before | Rejected after | p99 before, ms | p99 after, ms |
+|---|---|---|---|---|
+| Default workload, 14 s | 428 | 379 | 77 | 106 |
+| The same at 1.15 times the rate | 866,909 | 148 | 809 | 93 |
+| Chained spreads, 10 s | 736,487 | 728 | 775 | 73 |
+
+The host withheld CPU time in all six runs, and the first second dominates the p99 of the right column.
+
+**Tests.** `SteepChainTest.burstWhoseEstimateExceedsTheSliceTakesFewSearches` had 60 searches for 60 orders without the fix. `claimOfAnEstimateRefusesNoOrderAtAnyGateway` fails if a failed claim rejects its request.
+
+**Limits.** An estimate beyond the slice's allowance is not claimed, because it would recall the other gateways' slices again and again. Such an account is searched at each request, as is one whose member is short of funds.
+
+**Cost.** A request beyond that rate waits one round trip although its exact need may have fitted the slice.

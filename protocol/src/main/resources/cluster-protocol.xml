@@ -195,6 +195,7 @@
     <field name="refillTimeNs" id="10" type="int64" description="The mean round trip from the holder to the ledger"/>
     <field name="epoch" id="11" type="int32"/>
     <field name="steadyDemand" id="12" type="int64" sinceVersion="3" description="The mean sum of the claims of 100 ms"/>
+    <field name="estimateBound" id="13" type="int64" sinceVersion="4" description="Bounds the frozen funds that a sweep releases"/>
   </sbe:message>
 
   <!-- Holder to shard. -->

@@ -190,7 +190,9 @@ public final class Holder {
             markDirty(slice);
         } else {
             slice.idle = Math.addExact(slice.idle, amount);
-            if (slice.idle > slice.allowance || slice.requestTimeNs != Slice.NO_REQUEST) {
+            if (slice.idle > slice.allowance
+                    || slice.requestTimeNs != Slice.NO_REQUEST
+                    || slice.exceedsReportedBound()) {
                 markDirty(slice);
             }
         }
@@ -229,6 +231,14 @@ public final class Holder {
                 slice.isReturnDue = true;
                 markDirty(slice);
             }
+        }
+    }
+
+    /** Adds to the frozen funds that are only an upper bound of a need, and become exact in a sweep. The ledger denies no claim that they cover. */
+    public void addEstimate(Slice slice, long amount) {
+        slice.estimate += amount;
+        if (slice.exceedsReportedBound()) {
+            markDirty(slice);
         }
     }
 
@@ -353,6 +363,7 @@ public final class Holder {
         slice.denialThreshold = Slice.NO_DENIAL;
         slice.isReturnDue |= allocation.requiresReturn() == Flag.TRUE;
         slice.allowance = allocation.allowance();
+        slice.reportedEstimate = slice.allowance == 0 ? 0 : slice.reportedEstimate;
         if (allocation.trimTarget() > 0) {
             long expectedDemand = slice.getExpectedDemand(refillTime.getDemandWindow());
             slice.trimAllowance(

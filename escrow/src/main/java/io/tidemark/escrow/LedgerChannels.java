@@ -126,6 +126,10 @@ final class LedgerChannels {
         slice.reportedDemand = slice.getSteadyDemand(refillTime.getDemandWindow());
         slice.requestedClaim = smallestClaim;
         slice.requestedDemand = totalDemand;
+        // The claims may be of estimates too. The factor saves a report for each growth.
+        slice.reportedEstimate = slice.estimate == 0 || slice.allowance == 0
+                ? 0
+                : SaturatingMath.add(SaturatingMath.add(slice.estimate, slice.estimate), requiredAmount);
         long peakClaim = Math.max(slice.peakClaim, hasMissed ? smallestClaim : 0);
         writer.begin(requestEncoder)
                 .resource(slice.resource)
@@ -136,6 +140,7 @@ final class LedgerChannels {
                 .requiredAmount(requiredAmount)
                 .expectedDemand(ResourceIds.isFunds(slice.resource) ? expectedDemand : peakClaim)
                 .steadyDemand(slice.reportedDemand)
+                .estimateBound(slice.reportedEstimate)
                 .peakClaim(peakClaim)
                 .claimAgeNs(hasMissed ? nowNs - parkedClaims.getOldestArrivalNs(slice) : 0)
                 .refillTimeNs(refillTime.getMeanNs())
@@ -146,7 +151,9 @@ final class LedgerChannels {
 
     /** The slices of a limit follow the reports of the engines instead. */
     boolean needsEarlyRefill(Slice slice) {
-        boolean isReportDue = slice.isReportDue && slice.allowance > 0 && slice.denialThreshold == Slice.NO_DENIAL;
+        boolean isReportDue = (slice.isReportDue || slice.exceedsReportedBound())
+                && slice.allowance > 0
+                && slice.denialThreshold == Slice.NO_DENIAL;
         return ResourceIds.isFunds(slice.resource)
                 && (isReportDue || (slice.idle < slice.refillCeiling && isBelowLowWaterMark(slice)));
     }

@@ -345,6 +345,7 @@ public final class Lender {
         Pool pool = getPool(request.resource());
         Loan loan = getOrAddLoan(pool, holder, request.epoch());
         loan.demand = Math.max(0, request.steadyDemand());
+        loan.estimateBound = Math.max(0, request.estimateBound());
         pool.recordPeakClaim(request.peakClaim());
         pool.requests.removeIf(previous -> previous.loan == loan);
         pool.requests.add(new WaitingRequest(loan, request, nowNs));

@@ -54,6 +54,9 @@ final class Loan {
     long reportedUncollectedTotal;
     long releasedUncollectedTotal;
 
+    /** The holder's {@link Slice#reportedEstimate}, until it has answered a sweep. */
+    long estimateBound;
+
     /** For a position limit: a gateway's weight among the gateways, or an engine's reserve in weighted lots. */
     long share;
 
@@ -72,7 +75,8 @@ final class Loan {
 
     /** Returns the most that a sweep or a reclaim can recover. A fence frees the frozen part too. */
     long getRecoverable() {
-        return Math.max(0, isFenced ? outstanding : Math.min(outstanding, idleLimit));
+        return Math.max(
+                0, isFenced ? outstanding : Math.min(outstanding, SaturatingMath.add(idleLimit, estimateBound)));
     }
 
     boolean isCutUnanswered() {
@@ -113,6 +117,7 @@ final class Loan {
     void recordReturn(long amount, long keptAllowance, int seenCount, long nowNs) {
         long seenNumber = allocationNumber - ((int) allocationNumber - seenCount);
         returnedTotal += amount;
+        estimateBound = keptAllowance == 0 ? 0 : estimateBound;
         if (seenNumber >= awaitedNumber) {
             awaitedNumber = 0;
         }
@@ -144,6 +149,7 @@ final class Loan {
                 || provisional != 0
                 || reportedUncollectedTotal != 0
                 || releasedUncollectedTotal != 0
+                || estimateBound != 0
                 || demand != 0;
         output.writeBoolean(hasProtocolState);
         if (hasProtocolState) {
@@ -159,7 +165,7 @@ final class Loan {
             output.writeBoolean(isFenced);
             output.writeLong(provisional);
             output.writeLong(demand);
-            Snapshots.writeLongs(output, reportedUncollectedTotal, releasedUncollectedTotal);
+            Snapshots.writeLongs(output, reportedUncollectedTotal, releasedUncollectedTotal, estimateBound);
         }
     }
 
@@ -185,6 +191,7 @@ final class Loan {
             if (Snapshots.getVersion(input) >= 4) {
                 loan.reportedUncollectedTotal = input.readLong();
                 loan.releasedUncollectedTotal = input.readLong();
+                loan.estimateBound = input.readLong();
             }
         }
         return loan;

@@ -69,6 +69,11 @@ public final class Slice {
     /** Whether the latest return stated a provisional amount, whose changes the ledger must therefore learn. */
     boolean isProvisionalReported;
 
+    /** The frozen funds of which a sweep may release some, and their bound in the latest request. */
+    long estimate;
+
+    long reportedEstimate;
+
     /** The freeze that the fills of this epoch have not collected. */
     long uncollectedTotal;
 
@@ -116,6 +121,11 @@ public final class Slice {
 
     public long getIdle() {
         return idle;
+    }
+
+    /** Returns whether {@code amount} is within the allowance, and the ledger has not reported a shortage. */
+    public boolean expectsRefill(long amount) {
+        return allowance > 0 && amount <= allowance && denialThreshold == NO_DENIAL && shortage == null;
     }
 
     /** Returns the amount that is due to the ledger and has not been sent yet. */
@@ -218,6 +228,12 @@ public final class Slice {
         allocationNumber = 0;
         isReturnDue = false;
         reportedDemand = 0;
+        reportedEstimate = 0;
+    }
+
+    /** Returns whether a sweep could recover more than the ledger assumes. */
+    boolean exceedsReportedBound() {
+        return estimate > reportedEstimate && estimate - reportedEstimate > allowance - idle;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -249,15 +265,20 @@ public final class Slice {
         if (lentElsewhere != 0 || recheckChargeEndNs != 0) {
             Snapshots.writeLongs(output, lentElsewhere, denialRequestTimeNs, recheckChargeEndNs);
         }
-        boolean hasRareFields =
-                provisional != 0 || isProvisionalReported || returning != 0 || isReturnDue || uncollectedTotal != 0;
+        boolean hasRareFields = provisional != 0
+                || isProvisionalReported
+                || returning != 0
+                || isReturnDue
+                || uncollectedTotal != 0
+                || estimate != 0
+                || reportedEstimate != 0;
         output.writeBoolean(hasRareFields);
         if (hasRareFields) {
             output.writeLong(provisional);
             output.writeBoolean(isProvisionalReported);
             output.writeLong(returning);
             output.writeBoolean(isReturnDue);
-            output.writeLong(uncollectedTotal);
+            Snapshots.writeLongs(output, uncollectedTotal, estimate, reportedEstimate);
         }
     }
 
@@ -294,7 +315,11 @@ public final class Slice {
             slice.isProvisionalReported = input.readBoolean();
             slice.returning = input.readLong();
             slice.isReturnDue = input.readBoolean();
-            slice.uncollectedTotal = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+            if (Snapshots.getVersion(input) >= 4) {
+                slice.uncollectedTotal = input.readLong();
+                slice.estimate = input.readLong();
+                slice.reportedEstimate = input.readLong();
+            }
         }
         return slice;
     }

@@ -69,12 +69,16 @@ final class AccountState {
     /** Of an estimate: the gross margin less the requirement, or {@code Long.MAX_VALUE} after a fill. */
     long maxReserve;
 
+    /** The account's part of its slice's estimate. */
+    long countedEstimate;
+
     /** Owned by {@link FillAcks}: what the fills that the shard was not told of have collected from their freezes. */
     long unsentFrozen;
 
     // Owned by CloseSearches.
     boolean isSearchScheduled;
     long nextSearchNs;
+    long searchChargeEndNs;
 
     /** Owned by {@link SpreadExits}. */
     boolean isExitingSpread;

@@ -299,7 +299,7 @@ final class Admission {
         return outcome;
     }
 
-    /** An estimate takes only funds that are idle beyond {@code otherCents}, so it refuses nothing and recalls no slice. */
+    /** An estimate refuses nothing: a request whose estimate is not funded beside {@code otherCents} takes a search. */
     private long computeAddedReserve(
             Request request,
             AccountState account,
@@ -311,12 +311,28 @@ final class Admission {
         if (denial == Reason.NONE && canEstimate(request) && reserves.allowsEstimate(account)) {
             long cents = reserves.computeEstimatedIncrease(
                     account, contract, request.isOpening, lots, request.unfrozenLotLoss);
-            request.isReserveEstimated = credit.hasIdleFunds(account, cents + CloseReserves.capCents(otherCents));
+            request.isReserveEstimated =
+                    shouldFundEstimate(request, account, cents + CloseReserves.capCents(otherCents));
             if (request.isReserveEstimated) {
+                // A request that waits then needs no further pass over the portfolio.
+                reserves.startEstimate(account);
                 return cents;
             }
         }
         return reserves.computeAddedReserve(account, contract, isLong, request.isOpening, lots);
+    }
+
+    /**
+     * Beyond the account's rate of searches, a request waits for a refill of {@code totalCents}. Otherwise each request of a burst
+     * would search while the slice is short, which delays the refill.
+     */
+    private boolean shouldFundEstimate(Request request, AccountState account, long totalCents) {
+        return credit.hasIdleFunds(account, totalCents)
+                || (request.deniedCents == 0
+                        && totalCents <= Money.MAX_CENTS
+                        && credit.expectsRefill(account, totalCents)
+                        && (credit.hasIdleFunds(account, totalCents - request.reservedCents)
+                                || !reserves.getSearches().tryChargeSearch(account)));
     }
 
     /** The unfrozen loss of a replace adds nothing to the exact reserve, but an estimate may be below that. */

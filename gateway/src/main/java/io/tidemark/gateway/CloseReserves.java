@@ -180,12 +180,18 @@ final class CloseReserves {
                 + contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots));
     }
 
-    /** Releases what the estimates of a member that is short of funds hold in excess. */
-    void releaseEstimates(GatewayMember member) {
+    /**
+     * Releases what the estimates of a member hold in excess.
+     *
+     * @param isRefillExpected whether only the slice is short, so that an account beyond its rate of searches keeps its estimate
+     */
+    void releaseEstimates(GatewayMember member, boolean isRefillExpected) {
         List<AccountState> scheduledAccounts = searches.getScheduledAccounts();
         for (int index = 0; member.scheduledSearchCount > 0 && index < scheduledAccounts.size(); index++) {
             AccountState account = scheduledAccounts.get(index);
-            if (account.member == member && account.isReserveEstimated) {
+            if (account.member == member
+                    && account.isReserveEstimated
+                    && (!isRefillExpected || searches.tryChargeSearch(account))) {
                 releaseExcess(account);
             }
         }
@@ -221,7 +227,7 @@ final class CloseReserves {
         if (allocation.allowance() == 0 && ResourceIds.isFunds(allocation.resource())) {
             GatewayMember member = accounts.findMember(ResourceIds.getOwner(allocation.resource()));
             if (member != null) {
-                releaseEstimates(member);
+                releaseEstimates(member, /* isRefillExpected= */ false);
             }
         }
     }
@@ -564,7 +570,8 @@ final class CloseReserves {
         startEstimate(account);
     }
 
-    private void startEstimate(AccountState account) {
+    /** Takes no funds. The next order or fill funds the slack. */
+    void startEstimate(AccountState account) {
         dropFencedReserve(account);
         if (!account.isReserveEstimated) {
             account.isReserveEstimated = true;
@@ -572,6 +579,7 @@ final class CloseReserves {
             account.liveCloseBound = Math.max(account.closeReserve, computeMaxNeed(account));
             account.maxReserve = computeMaxReserve(account);
             searches.scheduleSearch(account);
+            countEstimate(account);
         }
     }
 
@@ -617,6 +625,7 @@ final class CloseReserves {
         account.liveCloseBound = 0;
         account.filledCloseBound = 0;
         account.maxReserve = 0;
+        countEstimate(account);
         if (account.isExitingSpread) {
             exits.reviewExit(account, account.unfundedReserve);
         }
@@ -673,9 +682,19 @@ final class CloseReserves {
         }
     }
 
-    private static void changeReserve(AccountState account, long cents) {
+    private void changeReserve(AccountState account, long cents) {
         account.closeReserve += cents;
         account.revokedReserve = Math.max(0, account.revokedReserve + Math.min(0, cents));
         account.member.frozen = Math.addExact(account.member.frozen, cents);
+        countEstimate(account);
+    }
+
+    /** Tells the holder how much of the reserve a search may release, with the slack that the next order will take. */
+    private void countEstimate(AccountState account) {
+        long cents = account.isReserveEstimated ? account.closeReserve + account.unfundedSlack : 0;
+        if (cents != account.countedEstimate) {
+            holder.addEstimate(account.member.getFundsSlice(), cents - account.countedEstimate);
+            account.countedEstimate = cents;
+        }
     }
 }

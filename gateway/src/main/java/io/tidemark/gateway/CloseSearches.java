@@ -11,11 +11,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits how often the exact close reserve of a large portfolio is searched for: once in an interval, unless its member is
- * short of funds. In between, {@link CloseReserves} estimates the reserve.
+ * Limits how often the exact close reserve of a large portfolio is searched for: once in an interval, and at a limited rate while the
+ * slice is short. In between, {@link CloseReserves} estimates the reserve. Nothing limits the searches of a member that is short of funds.
  */
 final class CloseSearches {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    // Each account has 100 searches a second for a short slice, in bursts of 5.
+    private static final long SEARCH_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_CHARGE_NS = 5 * SEARCH_CHARGE_NS;
 
     private final Positions positions;
 
@@ -45,6 +49,15 @@ final class CloseSearches {
         return (account.isSearchScheduled || nowNs < account.nextSearchNs)
                 && account.holdsBothSides()
                 && isLarge(account);
+    }
+
+    /** Returns false if the account has exceeded its rate of searches that only save the wait for a refill. */
+    boolean tryChargeSearch(AccountState account) {
+        if (account.searchChargeEndNs >= nowNs + MAX_CHARGE_NS) {
+            return false;
+        }
+        account.searchChargeEndNs = Math.max(account.searchChargeEndNs, nowNs) + SEARCH_CHARGE_NS;
+        return true;
     }
 
     long getSearchCount() {
@@ -91,6 +104,7 @@ final class CloseSearches {
         Snapshots.writeEach(output, searchedAccounts, account -> {
             output.writeInt(account.index);
             output.writeLong(account.nextSearchNs);
+            output.writeLong(account.searchChargeEndNs);
         });
         Snapshots.writeEach(output, scheduledAccounts, account -> {
             output.writeInt(account.index);
@@ -99,6 +113,7 @@ final class CloseSearches {
             output.writeLong(account.liveCloseBound);
             output.writeLong(account.filledCloseBound);
             output.writeLong(account.maxReserve);
+            output.writeLong(account.countedEstimate);
         });
     }
 
@@ -106,10 +121,7 @@ final class CloseSearches {
         Snapshots.readEach(input, () -> {
             AccountState account = accounts.getAccount(input.readInt());
             account.nextSearchNs = input.readLong();
-            if (Snapshots.getVersion(input) < 4) {
-                // The state of a rate limit.
-                input.readLong();
-            }
+            account.searchChargeEndNs = input.readLong();
         });
         Snapshots.readEach(input, () -> {
             AccountState account = accounts.getAccount(input.readInt());
@@ -118,6 +130,7 @@ final class CloseSearches {
             account.liveCloseBound = input.readLong();
             account.filledCloseBound = input.readLong();
             account.maxReserve = Snapshots.getVersion(input) >= 4 ? input.readLong() : Long.MAX_VALUE;
+            account.countedEstimate = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
             addScheduledAccount(account);
         });
     }

@@ -151,6 +151,11 @@ final class CreditCheck {
                 && cents <= account.member.getFundsSlice().getIdle();
     }
 
+    /** Returns whether the slice may hold {@code cents}, and nothing shows that the member's funds are short or its shard is down. */
+    boolean expectsRefill(AccountState account, long cents) {
+        return hasIdleFunds(account, 0) && account.member.getFundsSlice().expectsRefill(cents);
+    }
+
     /** Applies the result of the pending claim. Returns {@code NONE} if it was granted, else the reason to reject. */
     Reason completeClaim(Request request, ClaimResult result) {
         if (result == ClaimResult.GRANTED) {
@@ -209,8 +214,8 @@ final class CreditCheck {
         }
         Slice slice = account.member.getFundsSlice();
         long missingCents = cents - request.reservedCents;
-        if (missingCents > slice.getIdle()) {
-            reserves.releaseEstimates(account.member);
+        if (missingCents > slice.getIdle() && !request.isReserveEstimated) {
+            reserves.releaseEstimates(account.member, expectsRefill(account, cents));
         }
         if (missingCents <= 0) {
             holder.unreserveCredit(slice, -missingCents);

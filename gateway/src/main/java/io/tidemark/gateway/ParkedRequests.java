@@ -89,7 +89,8 @@ final class ParkedRequests {
             queue.progressTimeNs = nowNs;
         }
         Reason outcome = credit.completeClaim(queue.getFirst(), result);
-        if (outcome != Reason.NONE) {
+        // The failed claim of an estimate decides nothing. The request takes a search instead.
+        if (outcome != Reason.NONE && !queue.getFirst().isReserveEstimated) {
             Request request = queue.getFirst();
             request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
             if (!admission.tryDecideWithoutCredit(request, account, outcome)) {

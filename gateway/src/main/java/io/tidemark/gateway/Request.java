@@ -113,6 +113,7 @@ final class Request {
         output.writeShort(stepDenial.value());
         output.writeLong(claimedCents);
         output.writeLong(deniedCents);
+        output.writeBoolean(isReserveEstimated);
         output.writeLong(permitDeadlineNs);
         output.writeInt(contract);
         if (!isReplace) {
@@ -137,6 +138,7 @@ final class Request {
         stepDenial = Reason.get(input.readShort());
         claimedCents = input.readLong();
         deniedCents = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        isReserveEstimated = Snapshots.getVersion(input) >= 4 && input.readBoolean();
         permitDeadlineNs = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         contract = input.readInt();
         if (!isReplace) {

@@ -9,8 +9,13 @@ import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The spreads form one chain with ratios of 1:20, and every lot margin is $100. In each product, account 0 is long 100 lots of one month
@@ -48,6 +53,43 @@ class SteepChainTest extends ScriptedTest {
     }
 
     @Test
+    void burstWhoseEstimateExceedsTheSliceTakesFewSearches() {
+        earnCreditBeyondTheSlice();
+        long searchCount = exchange.getGateway(0).getCloseSearchCount();
+
+        List<Call> calls = sendBurst(60);
+        runForMs(200);
+
+        assertThat(calls).filteredOn(call -> call.getReason() != Reason.NONE).isEmpty();
+        assertThat(exchange.getGateway(0).getCloseSearchCount() - searchCount).isLessThan(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {-8, -4, -2, 0, 2, 4, 8, 16})
+    void claimOfAnEstimateRefusesNoOrderAtAnyGateway(int delayMs) {
+        earnCreditBeyondTheSlice();
+        var largeOrder = createOrder(1, 0, Side.BUY, Effect.OPEN, 380, "99");
+
+        List<Call> calls = new ArrayList<>(delayMs < 0 ? List.of(exchange.sendRequest(largeOrder)) : sendBurst(150));
+        runForMs(Math.abs(delayMs));
+        calls.addAll(delayMs < 0 ? sendBurst(150) : List.of(exchange.sendRequest(largeOrder)));
+        runForMs(1_000);
+
+        assertThat(calls).filteredOn(call -> call.getReason() != Reason.NONE).isEmpty();
+    }
+
+    @Test
+    void estimateBeyondTheAllowanceRefusesNoOrderAtAnotherGateway() {
+        earnCreditBeyondTheSlice();
+        assertResponse(createDeposit("30000"), Reason.NONE);
+        runForMs(1_100);
+        sendBurst(400);
+        runForMs(100);
+
+        assertResponse(createOrder(1, 0, Side.BUY, Effect.OPEN, 438, "99"), Reason.NONE);
+    }
+
+    @Test
     void estimateTakesTheCreditThatAFillAdds() {
         // The first close takes a search, and the second starts an estimate.
         assertSucceeds(createOrder(COUNTERPARTY, 2, Side.BUY, Effect.OPEN, 80, "100"));
@@ -60,6 +102,23 @@ class SteepChainTest extends ScriptedTest {
         // The second product is now short 40 lots, which earn a credit of 2,100. Later closes add no bound for its
         // loss.
         assertThat(exchange.getFrozenFunds(MEMBER)).isGreaterThanOrEqualTo(2_100_00);
+    }
+
+    /** Makes the second product short 400 lots, whose credit of $21,000 an estimate starts from. That leaves $53,800 available. */
+    private void earnCreditBeyondTheSlice() {
+        assertResponse(createDeposit("30000"), Reason.NONE);
+        assertSucceeds(
+                createOrder(COUNTERPARTY, 2, Side.BUY, Effect.OPEN, 440, "100"),
+                createOrder(0, 2, Side.SELL, Effect.OPEN, 440, "100"));
+        runForMs(5_000);
+    }
+
+    /** Sends opening orders of one lot without waiting for their responses. */
+    private List<Call> sendBurst(int orderCount) {
+        return IntStream.range(0, orderCount)
+                .mapToObj(index -> exchange.sendRequest(
+                        createOrder(0, 2 * (2 + index % (PRODUCT_COUNT - 2)), Side.BUY, Effect.OPEN, 1, "99")))
+                .toList();
     }
 
     private static Exchange createChain() {
