@@ -7,7 +7,7 @@ while a script wrote the file in parts, the nodes started, and the read-only use
 
 **Fix.** The start uses the restart's function, which now waits until the file has been unchanged for 1 s, up to 30 times.
 
-**Test.** `CredentialsReloaderTest.startWaitsForTheRestOfAPartlyWrittenFile`. The script now gives 200.
+**Test.** `CredentialsReloaderTest.startWaitsForTheRestOfAPartlyWrittenFile`. It fails when the file is read at once. The script now gives 200.
 
 **Cost.** A start within 1 s of an edit waits for the rest of that second.
 

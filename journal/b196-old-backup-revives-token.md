@@ -11,3 +11,7 @@ file has another for its member with a later time. Without the time, a rollback,
 **Tests.** `UpgradeTest.restoredBackupOfAnEarlierReleaseRevivesNoReplacedToken` and `RevocationFileTest`. The script with both releases now gives 401, and 200 for the newest token after such a rollback.
 
 **Limits.** The other groups learn of this revocation from shard 0, so they accept the token until it has started. If this release never ran on the later data, nothing records the replacement.
+`UpgradeTest.restoredGatewayRefusesAReplacedTokenBeforeShardZeroRuns` shows the first limit, and is expected to fail. Only shard 0 has the time that decides which hash is older. Refusing every inherited token until it runs
+would also lock members out of the cancel-all after an ordinary upgrade.
+
+With the revocation of replaced hashes removed, `RevocationFileTest.onlyLaterDataRevokesAnInheritedToken` and `restoredBackupOfAnEarlierReleaseRevivesNoReplacedToken` both failed.

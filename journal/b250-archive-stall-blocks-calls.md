@@ -10,6 +10,6 @@
 
 **Rejected.** A timeout for reads would still delay the kill switch, and could fail every read of a slow volume.
 
-**Test.** `StalledArchiveTest`.
+**Test.** `StalledArchiveTest` fails without the fix. The script passes.
 
 **Cost.** A member's parallel archive queries are repeated by the client every 10 ms, instead of waiting in their sockets.

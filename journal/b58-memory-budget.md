@@ -48,6 +48,8 @@ The minimum is again that of 0.3.0, and those three get what exceeds it:
 **Tests.** `MemoryBudgetTest.heapThatThePreviousReleaseAcceptedStartsWithTheCopiesThatFit`, `heapThatThePreviousReleaseRefusedIsRefused` and `EventDeliveryTest.nodeWithoutHeapForAReplayerSendsTheCurrentStateAsAGap`.
 `raisedRetentionIsLoweredUntilItsIndexAndTheOrdersFit` replaces the test that expected a refusal. The test of the FIX limits had no lower bound, and now requires that no limit is lower than the memory demands.
 
+The tests of the FIX limits, the added accounts, the retention and the accepted heaps each failed with their part of the fix removed. Release 0.3.0 had only `MemoryLimitTest`, which is unchanged.
+
 Both scripts pass unchanged. Three real clusters within 3 MiB of the minimum, two of them with 90,000 active accounts, took 180,000 orders, 400 connections with partial frames and a resume from position 0.
 None ran out of memory.
 

@@ -15,3 +15,5 @@ Since B1, a replica that stops applying for any reason is not ready after 2 s an
 
 **What was run.** `clients/preempted_apply_hangs_group --load-only` loaded three clusters without a hang. A tester then ran `history/check_history` with all faults, and two starved nodes with
 two kills, on the fixed build, and found no violation.
+
+**Not tried.** Packet loss and link delay: the test machine's kernel has no `netem`.

@@ -16,11 +16,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names, and reloads the directory on a miss, since contracts, members and accounts can be added. Thread-safe. */
 final class DirectoryCache {
+    private static final int MAX_PROBED_GATEWAY_COUNT = 4;
+
     private final ClientConfig config;
     private final boolean omitsAccounts;
     private volatile Directory directory;
@@ -97,9 +100,30 @@ final class DirectoryCache {
         try {
             reloadDirectory(NodeStatus::isLeader, omitsAccounts);
             return lookup.apply(directory);
-        } catch (IOException error) {
-            throw new UncheckedIOException(error);
+        } catch (IOException shardError) {
+            return findAtGateways(lookup, shardError);
         }
+    }
+
+    /** A gateway has the names of all completed changes. Only shard 0 can tell that a name does not exist. */
+    private <T> T findAtGateways(Function<Directory, @Nullable T> lookup, IOException shardError) {
+        List<Endpoint> endpoints = IntStream.concat(
+                        directory.listAccounts().stream().mapToInt(Directory.Account::gateway), IntStream.of(0))
+                .distinct()
+                .limit(MAX_PROBED_GATEWAY_COUNT)
+                .mapToObj(directory::getReplicas)
+                .flatMap(List::stream)
+                .toList();
+        try {
+            addDirectory(NodeProbe.fetchDirectory(config, endpoints, NodeStatus::isLeader, omitsAccounts));
+        } catch (IOException error) {
+            shardError.addSuppressed(error);
+        }
+        T entry = lookup.apply(directory);
+        if (entry == null) {
+            throw new UncheckedIOException(shardError);
+        }
+        return entry;
     }
 
     private static <T> T requireKnown(@Nullable T entry, String field, String name) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Cancels the orders of a member or an account at all engines, without a gateway or a ledger shard. */
@@ -29,10 +30,32 @@ public final class EngineCancels {
 
     /** The future fails with an {@link OutcomeUnknownException} that names an engine which did not respond. */
     public static CompletableFuture<CancelAllResult> cancelAll(AdminCaller caller, CancelRequest.CancelAll request) {
+        return cancelAfter(caller, request, engine -> CompletableFuture.completedFuture(null));
+    }
+
+    /**
+     * For a sender that may abandon its request. Sends the cancel to an engine only once that has responded to a query, and
+     * {@code abandonmentCheck} has then not thrown. So no cancel waits in a queue or a socket for the end of a partition.
+     */
+    public static CompletableFuture<CancelAllResult> cancelAllUnlessAbandoned(
+            AdminCaller caller, String member, @Nullable String account, Runnable abandonmentCheck) {
+        var query = new CancelRequest.ListAwaitedGateways(member, account);
+        return cancelAfter(
+                caller,
+                new CancelRequest.CancelAll(member, account),
+                engine -> caller.call(engine, query, ENGINE_TIMEOUT).thenRun(abandonmentCheck));
+    }
+
+    private static CompletableFuture<CancelAllResult> cancelAfter(
+            AdminCaller caller,
+            CancelRequest.CancelAll request,
+            IntFunction<CompletableFuture<?>> preconditionByEngine) {
         var query = new CancelRequest.ListAwaitedGateways(request.member(), request.account());
         List<CompletableFuture<List<Integer>>> calls = caller.getLayout()
                 .listGroups(Role.ENGINE)
-                .mapToObj(engine -> caller.call(engine, request, ENGINE_TIMEOUT)
+                .mapToObj(engine -> preconditionByEngine
+                        .apply(engine)
+                        .thenCompose(unused -> caller.call(engine, request, ENGINE_TIMEOUT))
                         .thenCompose(gateways ->
                                 awaitGateways(caller, engine, query, gateways, System.nanoTime() + GATEWAY_TIMEOUT_NS)))
                 .toList();

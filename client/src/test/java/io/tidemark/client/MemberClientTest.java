@@ -12,6 +12,7 @@ import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.AccountSnapshotEncoder;
 import io.tidemark.protocol.wire.AdminCallDecoder;
@@ -255,6 +256,27 @@ class MemberClientTest {
         var unused = client.cancelOrder("A2", 1);
 
         assertThat(client.getDirectory().findAccount("A2")).isNotNull();
+    }
+
+    @Test
+    void newAccountIsResolvedWhileTheShardIsStopped() throws Exception {
+        group.moveShard().close();
+        connectClient(group.createConfig());
+        group.accountNames.add("A2");
+
+        var unused = client.cancelOrder("A2", 1);
+
+        leader.expectMessage(new RequestBatchDecoder());
+    }
+
+    @Test
+    void ordersAreListedAtTheGatewaysWhileTheShardIsStopped() throws Exception {
+        group.moveShard().close();
+        connectClient(group.createConfig());
+
+        new Thread(new FutureTask<>(() -> client.getQueries().listOrders("M1", null))).start();
+
+        assertThat(AdminCodec.decodeRequest(expectAdminCall())).isInstanceOf(GatewayQuery.ListOrders.class);
     }
 
     @Test

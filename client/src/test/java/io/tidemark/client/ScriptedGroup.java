@@ -38,11 +38,12 @@ final class ScriptedGroup implements AutoCloseable {
         return replacement;
     }
 
-    void moveShard() throws IOException {
+    ScriptedNode moveShard() throws IOException {
         var replacement = new ScriptedNode(this::writeDirectory);
         replacement.becomeLeader(1);
         CloseHelper.close(shardNode);
         shardNode = replacement;
+        return replacement;
     }
 
     /** Returns a further node that serves the directory. The caller closes it. */

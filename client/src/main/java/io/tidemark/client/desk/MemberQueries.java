@@ -110,8 +110,14 @@ public sealed class MemberQueries permits RiskDesk {
                         .shard());
     }
 
+    /** Without shard 0, any gateway may have a selected account. */
     private IntStream listGateways(String member, @Nullable String account) throws IOException {
-        return calls.callAuthority(new LedgerRequest.LocateMember(member, account)).gateways().stream()
-                .mapToInt(Integer::intValue);
+        int authority = calls.getAuthorityGroup();
+        ExchangeInfo.MemberLocation location = calls.callReachable(
+                        IntStream.of(authority), new LedgerRequest.LocateMember(member, account))
+                .get(authority);
+        return location == null
+                ? IntStream.range(0, calls.getLayout().gatewayCount())
+                : location.gateways().stream().mapToInt(Integer::intValue);
     }
 }

@@ -80,6 +80,13 @@ public final class RiskDesk extends MemberQueries {
         return GroupCalls.awaitResult(EngineCancels.cancelAll(client, member, account));
     }
 
+    /** See {@link EngineCancels#cancelAllUnlessAbandoned}. {@code abandonmentCheck} runs on other threads. */
+    public CancelAllResult cancelAllOrdersUnlessAbandoned(
+            String member, @Nullable String account, Runnable abandonmentCheck) throws IOException {
+        return GroupCalls.awaitResult(
+                EngineCancels.cancelAllUnlessAbandoned(client, member, account, abandonmentCheck));
+    }
+
     public Change getChange(String key) throws IOException {
         return calls.callAuthority(new LedgerRequest.GetChange(key));
     }

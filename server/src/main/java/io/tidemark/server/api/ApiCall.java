@@ -33,10 +33,14 @@ record ApiCall(HttpCall request, UserSession session, Endpoint replicaAddress) {
     /** A request can wait in the socket of a paused node until its sender has given up and decided otherwise. */
     RiskDesk getDeskUnlessAbandoned() throws IOException {
         RiskDesk desk = getDesk();
+        checkIsNotAbandoned();
+        return desk;
+    }
+
+    void checkIsNotAbandoned() throws IOException {
         if (request.isAbandoned()) {
             throw new IOException("the client closed its connection before the change was sent");
         }
-        return desk;
     }
 
     <T> Optional<T> parseHeader(String name, Function<String, T> parser) {

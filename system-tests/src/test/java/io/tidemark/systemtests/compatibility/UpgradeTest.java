@@ -46,10 +46,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Scanner;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.field.EncryptMethod;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
@@ -122,6 +124,40 @@ class UpgradeTest {
                     () -> catchThrowable(() -> NodeProbe.fetchDirectory(config))
                                     instanceof SessionRefusedException refusal
                             && refusal.getErrorCode() == ErrorCode.AUTHENTICATION_FAILED);
+        }
+    }
+
+    /** The file says that later data had another token for each member. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "B196: after the restore of an earlier release's backup, a gateway accepts a replaced token until shard 0 runs",
+            withExceptions = AssertionError.class)
+    void restoredGatewayRefusesAReplacedTokenBeforeShardZeroRuns(@TempDir Path workDirectory) throws Exception {
+        try (var cluster =
+                new TestCluster(Fixtures.restoreCluster(listFixtures().get(0), workDirectory.resolve("restored")))) {
+            Files.write(
+                    cluster.getDirectory().path().resolve(RevocationFile.FILE_NAME),
+                    IntStream.range(0, 100)
+                            .mapToObj(member -> "inherited %s %s %s"
+                                    .formatted("9".repeat(18), member, Tokens.hashToken("later-" + member)))
+                            .toList());
+            for (ProcessConfig config : cluster.getDirectory().topology().processes()) {
+                var process = new NodeProcess(cluster.getDirectory(), config);
+                if (process.listReplicas().stream().allMatch(replica -> replica.getGroup() == 0)) {
+                    process.start(List.of(), List.of());
+                }
+            }
+            cluster.awaitLeader("gateway-0");
+            ClientConfig config = cluster.createOperatorConfig().withTokens(List.of(LoadedExchange.REPLACED_TOKEN));
+
+            Throwable refusal = catchThrowable(() -> NodeProbe.fetchDirectory(config));
+
+            assertThat(refusal)
+                    .as("the refusal of the replaced token")
+                    .isInstanceOfSatisfying(
+                            SessionRefusedException.class,
+                            error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
         }
     }
 
