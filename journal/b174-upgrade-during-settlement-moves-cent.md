@@ -10,3 +10,4 @@
 A statement that 0.1.0 has already issued is final, so if shard 0 has settled before another shard's fraction reaches it, that fraction still goes to the next day. No cash is lost.
 
 **Test.** `ProfitFractionsTest.settlementThatTheFirstReleaseBeganConservesCash` failed without the fix.
+`settlementConservesCashIfOnlyShardZeroSettledBeforeTheUpgrade` shows the remainder, and is expected to fail.

@@ -10,4 +10,4 @@
 
 **Test.** `UnconfirmedGainsTest.markThatASkippedShardMissedConfirmsNoLaterClose`.
 
-**Limit.** An anchor and later fills in one backlog of under 1 s, without a skip, are not covered.
+**Limit.** An anchor and later fills in one backlog of under 1 s, without a skip, were [B271](b271-mark-confirms-fill-in-backlog.md).

@@ -18,4 +18,9 @@ If no shard responds within 1 s, the engine tells the gateways to request all ma
 **Cost.** While an engine is stopped, each shard sends its peers the trades that affect their marks every 0.8 s. An engine that reaches neither that peer nor a shard gets no orders.
 
 **Limits,** from the code and not run. The bound of 2 s holds only for a peer that is silent. One that has lost two replicas counts as lost after about 3 s, and a new leader of the fetching engine restarts the 0.8 s.
-An engine that still hears a peer, but whose own packets reach neither it nor a shard, notices nothing. Trades that reached no shard cannot be fetched.
+Trades that reached no shard cannot be fetched.
+
+**A second fix.** An engine that still heard a peer, but whose own packets reached neither it nor a shard, noticed nothing and kept its old marks for any time: the peer skipped it, and the shards relayed nothing.
+While no shard is responsive, each periodic probe of a gateway now starts a round among the engines. `gatewayTakesNoOrderForAnEngineThatOnlyHearsItsPeerAndTheShards` failed without that.
+
+**Open.** That takes up to about 4 s: the next probe of a shard, the channel's timeout, a gateway's probe and the round's timeout. `engineThatOnlyHearsItsPeerAndTheShardsTakesNoOrderAtAMarkOfTwoSeconds` is expected to fail.

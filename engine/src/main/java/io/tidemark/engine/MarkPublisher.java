@@ -315,6 +315,8 @@ final class MarkPublisher {
     void onMarkProbe(int gateway, DirectBuffer buffer, int offset) {
         if (Messages.wrapDecoder(probeDecoder, buffer, offset).needsResponse() == Flag.TRUE) {
             sync.onGatewayRequest(gateway);
+        } else {
+            sync.checkShards();
         }
     }
 

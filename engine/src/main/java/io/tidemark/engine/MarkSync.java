@@ -62,6 +62,11 @@ final class MarkSync {
         hasNewRequest = true;
     }
 
+    /** Starts a round if no shard is responsive, because the shards then relay nothing, and the other engines may skip this one too. */
+    void checkShards() {
+        hasNewRequest |= !isInProgress && layout.listGroups(Role.LEDGER).noneMatch(outbox::isResponsive);
+    }
+
     void onPeerLoss() {
         hasLostPeer = true;
     }
@@ -82,12 +87,12 @@ final class MarkSync {
     void endEntry(long nowNs, IntConsumer responder) {
         if (hasNewRequest) {
             hasNewRequest = false;
-            startRound(nowNs);
+            startRound(nowNs, /* asksPeers= */ true);
         }
         advanceRound(nowNs, responder);
         if (hasLostPeer && !isInProgress) {
             hasLostPeer = false;
-            startRound(nowNs);
+            startRound(nowNs, /* asksPeers= */ false);
             advanceRound(nowNs, responder);
         }
     }
@@ -120,18 +125,18 @@ final class MarkSync {
         }
     }
 
-    private void startRound(long nowNs) {
+    private void startRound(long nowNs, boolean asksPeers) {
         if (!isInProgress) {
             isInProgress = true;
             expiryNs = nowNs + TIMEOUT_NS;
         }
         hasAskedShards = false;
-        relayTimeNs = waitingGateways.isEmpty() ? nowNs : nowNs + RELAY_DELAY_NS;
+        relayTimeNs = asksPeers ? nowNs + RELAY_DELAY_NS : nowNs;
         syncId++;
-        if (waitingGateways.isEmpty()) {
-            feed.listPeerGroups().forEach(awaitedEngineGroups::set);
-        } else {
+        if (asksPeers) {
             sendRequests(feed.listPeerGroups(), awaitedEngineGroups);
+        } else {
+            feed.listPeerGroups().forEach(awaitedEngineGroups::set);
         }
     }
 

@@ -98,15 +98,13 @@ final class ChangeAuthority {
             decisions.checkIsLatest(command, shard.getReferenceData(), shard.getNowNs());
             return validPlan;
         });
-        if (plan != null) {
-            decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
-        }
         if (plan != null && plan.kind() == ChangePlan.Kind.SETTLEMENT) {
             review.startReview((Command.Settle) request.command());
             startRollout(request.key(), planner.createProbe());
             probedSettlement =
                     new ProbedSettlement(changeCount, shard.getNowNs() + PROBE_TIMEOUT_NS, request.command());
         } else if (plan != null) {
+            decisions.addDecision(request.command(), command.getChecksum(), shard.getReferenceData(), shard.getNowNs());
             startRollout(request.key(), plan);
         }
     }
@@ -244,6 +242,11 @@ final class ChangeAuthority {
         if (plan == null) {
             review.abandonReview();
         } else {
+            decisions.addDecision(
+                    settlement.command(),
+                    ParsedCommand.computeChecksum(settlement.command()),
+                    shard.getReferenceData(),
+                    shard.getNowNs());
             // Recorded now, while the contracts that this settlement expires still count.
             changeLog.addRemark(probe.key, imbalance.describeContracts(shard.getReferenceData()));
             startRollout(probe.key, plan);

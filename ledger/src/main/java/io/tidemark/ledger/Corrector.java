@@ -69,6 +69,9 @@ final class Corrector {
     private boolean hasOperatorChange;
     private boolean hasLargeMove;
 
+    /** Of the latest pass that has ended. */
+    private Valuation completedValuation;
+
     // Of the latest pass.
     private Valuation passValuation;
     private long passStartNs;
@@ -85,6 +88,7 @@ final class Corrector {
         this.marks = marks;
         this.members = members;
         passValuation = marks.getValuation();
+        completedValuation = passValuation;
     }
 
     /** Recomputes the marks of a product that has new trades. */
@@ -92,7 +96,7 @@ final class Corrector {
         for (int contract : marks.getContracts(product)) {
             if (isLargeMove(contract, computeMoveSincePass(contract, marks.getPrice(contract)))) {
                 // Also without a reversal: a spread can be at its lowest while only one leg has moved.
-                marks.addJointMarks(contract);
+                marks.addJointMarks(contract, marks::getPrice);
                 break;
             }
         }
@@ -101,13 +105,27 @@ final class Corrector {
             if (marks.updatePrice(contract)) {
                 long move = computeMoveSincePass(contract, marks.getPrice(contract));
                 long previousMove = computeMoveSincePass(contract, previousPrice);
-                hasLargeMove |= isLargeMove(contract, move);
+                if (isLargeMove(contract, move)) {
+                    hasLargeMove = true;
+                    marks.onLargeMove(product);
+                    addReversedPassMark(contract, move);
+                }
                 // A backlog can have a move and its reversal, with no pass in between.
                 if (isLargeMove(contract, previousMove)
                         && Long.signum(move - previousMove) == -Long.signum(previousMove)) {
                     marks.addMissedRange(contract, previousPrice, previousPrice, /* isSkipped= */ false);
                 }
             }
+        }
+    }
+
+    /** The members that a running pass has not reached are valued at later marks, so they miss the pass's own if {@code move} reverses them. */
+    private void addReversedPassMark(int contract, long move) {
+        long passMove = passValuation.getLotValue(contract) - completedValuation.getLotValue(contract);
+        if (isLargeMove(contract, passMove) && Long.signum(move) == -Long.signum(passMove)) {
+            long price = passValuation.getMark(contract);
+            marks.addMissedRange(contract, price, price, /* isSkipped= */ false);
+            marks.addJointMarks(contract, passValuation::getMark);
         }
     }
 
@@ -145,6 +163,7 @@ final class Corrector {
         marks.addContracts(closedDay);
         members.listMembers().forEach(member -> member.valuation.addContracts(shard.getReferenceData()));
         passValuation.addContracts(shard.getReferenceData());
+        completedValuation.addContracts(shard.getReferenceData());
         if (revaluation != null) {
             revaluation.target.addContracts(shard.getReferenceData());
         }
@@ -251,6 +270,7 @@ final class Corrector {
         output.writeLong(noticeVersion);
         output.writeLong(noticeWallTimeUs);
         output.writeLong(noticeArrivalNs);
+        completedValuation.writeSnapshot(output, writtenVersions);
     }
 
     void readSnapshot(DataInput input, Map<Long, Valuation> readVersions) throws IOException {
@@ -270,6 +290,9 @@ final class Corrector {
         noticeVersion = input.readLong();
         noticeWallTimeUs = input.readLong();
         noticeArrivalNs = input.readLong();
+        completedValuation = Snapshots.getVersion(input) >= 4
+                ? Valuation.readSnapshot(input, shard.getReferenceData(), readVersions)
+                : passValuation;
     }
 
     /** An entry that leaves work requests the next at once, so the interval between the two measures a commit. */
@@ -323,6 +346,7 @@ final class Corrector {
         }
         if (isPassRunning) {
             isPassRunning = false;
+            completedValuation = passValuation;
             shard.getCounter(LedgerCounter.CORRECTION_PASS_MICROSECONDS)
                     .set(TimeUnit.NANOSECONDS.toMicros(shard.getNowNs() - passStartNs));
         }

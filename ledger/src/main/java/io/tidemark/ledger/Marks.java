@@ -12,6 +12,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,10 @@ final class Marks {
     private long[] anchorVersions;
 
     private long[] latestAnchorVersions;
+
+    /** By product, the version of its latest large move. */
+    private long[] largeMoveVersions;
+
     private long version;
 
     /** A cache, so it is not in snapshots. */
@@ -49,6 +54,7 @@ final class Marks {
         events = calculator.getEvents();
         anchorVersions = new long[prices.length];
         latestAnchorVersions = new long[shard.getReferenceData().getProductCount()];
+        largeMoveVersions = latestAnchorVersions.clone();
     }
 
     static long[] listSettlementPrices(ReferenceData referenceData) {
@@ -65,6 +71,7 @@ final class Marks {
         anchorVersions = Arrays.copyOf(anchorVersions, prices.length);
         latestAnchorVersions =
                 Arrays.copyOf(latestAnchorVersions, shard.getReferenceData().getProductCount());
+        largeMoveVersions = Arrays.copyOf(largeMoveVersions, latestAnchorVersions.length);
         impliedPrices = Arrays.copyOf(impliedPrices, prices.length);
         lowestPrices = Arrays.copyOf(lowestPrices, prices.length);
         highestPrices = Arrays.copyOf(highestPrices, prices.length);
@@ -146,6 +153,15 @@ final class Marks {
         return latestAnchorVersions[product];
     }
 
+    void onLargeMove(int product) {
+        largeMoveVersions[product] = version;
+    }
+
+    /** Returns whether the product has had an anchor or a large move after {@code previousVersion}. */
+    boolean hasLargeChange(int product, long previousVersion) {
+        return Math.max(largeMoveVersions[product], latestAnchorVersions[product]) > previousVersion;
+    }
+
     /** Returns the value of one lot at the mark since the contract's anchor that was worst for a position of {@code netLots}. */
     long computeWorstValue(int contract, long netLots) {
         return shard.getReferenceData()
@@ -194,11 +210,13 @@ final class Marks {
         missed.addRange(contract, new MissedMarks.Range(lowest, highest, ++version, isSkipped));
     }
 
-    /** Adds the current marks of the product of {@code movedContract} to its {@link JointRange}. */
-    void addJointMarks(int movedContract) {
+    /** Adds {@code simultaneousMarks} of the product of {@code movedContract} to its {@link JointRange}. */
+    void addJointMarks(int movedContract, IntToLongFunction simultaneousMarks) {
         int product = getProduct(movedContract);
         missed.extendJointRange(product, movedContract, version)
-                .addMarks(getContracts(product), contract -> computeLotValue(contract, prices[contract]));
+                .addMarks(
+                        getContracts(product),
+                        contract -> computeLotValue(contract, simultaneousMarks.applyAsLong(contract)));
     }
 
     /** Adds marks that followed the contract's anchor with {@code anchorStamp}, unless the shard has a later one. */
@@ -234,7 +252,7 @@ final class Marks {
         calculator.writeSnapshot(output);
         Snapshots.writeLongs(output, anchorVersions);
         Snapshots.writeLongs(output, latestAnchorVersions);
-        for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices)) {
+        for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices, largeMoveVersions)) {
             Snapshots.writeLongs(output, values);
         }
         missed.writeSnapshot(output);
@@ -249,7 +267,7 @@ final class Marks {
         Snapshots.readLongs(input, anchorVersions);
         Snapshots.readLongs(input, latestAnchorVersions);
         if (Snapshots.getVersion(input) >= 4) {
-            for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices)) {
+            for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices, largeMoveVersions)) {
                 Snapshots.readLongs(input, values);
             }
             missed.readSnapshot(input);

@@ -147,9 +147,12 @@ final class Members {
                 cacheRequirement(member, account);
             }
         }
+        long lotValue = shard.getReferenceData().computeLotValue(contract, fill.price());
+        if (marks.hasLargeChange(marks.getProduct(contract), member.valuation.version)) {
+            member.unconfirmedGains.applyPendingMarks(member, fill, isLong ? lots : -lots, memberPositions, marks);
+        }
         accountPositions.addLots(account, contract, isLong, lots);
         memberPositions.addLots(member.index, contract, isLong, lots);
-        long lotValue = shard.getReferenceData().computeLotValue(contract, fill.price());
         long gainPerLongLot = member.valuation.getLotValue(contract) - lotValue;
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
         member.unconfirmedGains.addFill(
@@ -160,7 +163,7 @@ final class Members {
                 isLong ? lots : -lots,
                 gainPerLongLot);
         member.unconfirmedGains.addRecentFill(
-                member.index, contract, isLong ? lots : -lots, lotValue, memberPositions, marks);
+                shard.getNowNs(), member.index, contract, isLong ? lots : -lots, lotValue, memberPositions, marks);
         member.fillCount++;
     }
 

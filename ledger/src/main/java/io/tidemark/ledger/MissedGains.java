@@ -11,18 +11,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds what one member has gained in one product since any of the {@link MissedMarks}, for every order of its fills and those marks. */
 final class MissedGains {
-    /** By {@link #getFillKey}. */
+    /** By {@link #getFillKey}. The complement of a key has the fills before those, so that continuous fills expire too. */
     private final Int2ObjectHashMap<RecentFills> fillsByKey = new Int2ObjectHashMap<>();
 
     /** {@code previousLots} is the net position before the fill. */
-    void addFill(long epoch, int contract, long previousLots, long boughtLots, long lotValue) {
+    void addFill(long epoch, long nowNs, int contract, long previousLots, long boughtLots, long lotValue) {
         boolean isBuy = boughtLots > 0;
         long exitLots = 0;
         if (Long.signum(previousLots) == -Long.signum(boughtLots)) {
             exitLots = Math.abs(boughtLots) < Math.abs(previousLots) ? boughtLots : -previousLots;
         }
-        addLots(epoch, getFillKey(contract, /* isLong= */ !isBuy, isBuy), exitLots, lotValue);
-        addLots(epoch, getFillKey(contract, /* isLong= */ isBuy, isBuy), boughtLots - exitLots, lotValue);
+        addLots(epoch, nowNs, getFillKey(contract, /* isLong= */ !isBuy, isBuy), exitLots, lotValue);
+        addLots(epoch, nowNs, getFillKey(contract, /* isLong= */ isBuy, isBuy), boughtLots - exitLots, lotValue);
     }
 
     /** Returns null if the product has no missed mark after {@code previousVersion} and up to {@code target}. */
@@ -107,10 +107,20 @@ final class MissedGains {
         return range != null && range.version() > previousVersion && range.version() <= target.version ? range : null;
     }
 
-    private void addLots(long epoch, int key, long boughtLots, long lotValue) {
-        if (boughtLots != 0) {
-            fillsByKey.computeIfAbsent(key, newKey -> new RecentFills()).addFill(epoch, boughtLots, lotValue);
+    private void addLots(long epoch, long nowNs, int key, long boughtLots, long lotValue) {
+        if (boughtLots == 0) {
+            return;
         }
+        RecentFills fills = fillsByKey.computeIfAbsent(key, newKey -> new RecentFills());
+        if (fills.spansEpochs(epoch)) {
+            RecentFills earlierFills = fillsByKey.computeIfAbsent(~key, newKey -> new RecentFills());
+            if (earlierFills.isExpired(epoch)) {
+                fillsByKey.put(~key, fills);
+                fillsByKey.put(key, earlierFills);
+                fills = earlierFills;
+            }
+        }
+        fills.addFill(epoch, nowNs, boughtLots, lotValue);
     }
 
     private WideSum computeSideGain(int contract, boolean isLong, long worstLotValue, Marks marks) {
@@ -121,9 +131,11 @@ final class MissedGains {
     }
 
     private void addFillGain(int key, long markLotValue, Marks marks, WideSum sum) {
-        RecentFills fills = fillsByKey.get(key);
-        if (fills != null) {
-            fills.addGain(marks.missed.getEpoch(), markLotValue, sum);
+        for (int generationKey : new int[] {key, ~key}) {
+            RecentFills fills = fillsByKey.get(generationKey);
+            if (fills != null) {
+                fills.addGain(marks.missed.getEpoch(), markLotValue, sum);
+            }
         }
     }
 

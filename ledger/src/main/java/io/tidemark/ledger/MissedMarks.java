@@ -24,7 +24,7 @@ final class MissedMarks {
 
     private long latestJointVersion;
 
-    /** Changes whenever the shard has missed no mark so far. Only fills of the current epoch can follow a missed mark. */
+    /** A log time up to which the shard has missed no mark. Only fills that arrived from then on can follow a missed mark. */
     private long epoch;
 
     boolean isEmpty() {

@@ -6,11 +6,14 @@ import java.io.DataOutput;
 import java.io.IOException;
 
 /**
- * The fills that either increased or reduced a member's net position on one side of one contract, within one epoch of the
- * {@link MissedMarks}. So all are buys, or all are sells.
+ * The fills that either increased or reduced a member's net position on one side of one contract. So all are buys, or all are sells.
+ * They expire together, once the epoch of the {@link MissedMarks} is later than the last of them.
  */
 final class RecentFills {
+    /** At the first fill. */
     private long epoch;
+
+    private long latestFillNs;
 
     /** Negative for sells. */
     private long lots;
@@ -19,14 +22,24 @@ final class RecentFills {
     private long lowestLotValue;
     private long highestLotValue;
 
-    void addFill(long currentEpoch, long boughtLots, long lotValue) {
-        if (epoch != currentEpoch || lots == 0) {
+    boolean isExpired(long currentEpoch) {
+        return lots == 0 || latestFillNs < currentEpoch;
+    }
+
+    /** Returns whether the fills began in an earlier epoch, and have not expired. */
+    boolean spansEpochs(long currentEpoch) {
+        return epoch != currentEpoch && !isExpired(currentEpoch);
+    }
+
+    void addFill(long currentEpoch, long nowNs, long boughtLots, long lotValue) {
+        if (isExpired(currentEpoch)) {
             epoch = currentEpoch;
             lots = 0;
             value.clear();
             lowestLotValue = lotValue;
             highestLotValue = lotValue;
         }
+        latestFillNs = nowNs;
         lots += boughtLots;
         value.addProduct(-boughtLots, lotValue);
         lowestLotValue = Math.min(lowestLotValue, lotValue);
@@ -39,7 +52,7 @@ final class RecentFills {
      */
     void addGain(long currentEpoch, long markLotValue, WideSum sum) {
         boolean isBuy = lots > 0;
-        if (epoch != currentEpoch || (isBuy ? markLotValue <= lowestLotValue : markLotValue >= highestLotValue)) {
+        if (isExpired(currentEpoch) || (isBuy ? markLotValue <= lowestLotValue : markLotValue >= highestLotValue)) {
             return;
         }
         var gain = new WideSum();
@@ -58,12 +71,13 @@ final class RecentFills {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        Snapshots.writeLongs(output, epoch, lots, lowestLotValue, highestLotValue);
+        Snapshots.writeLongs(output, epoch, latestFillNs, lots, lowestLotValue, highestLotValue);
         value.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         epoch = input.readLong();
+        latestFillNs = input.readLong();
         lots = input.readLong();
         lowestLotValue = input.readLong();
         highestLotValue = input.readLong();

@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.FillReportDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -33,6 +34,9 @@ final class UnconfirmedGains {
 
         /** The contracts that the member has traded since the latest confirmation. */
         final BitSet filledContracts = new BitSet();
+
+        /** What the fills since an anchor that has not been considered yet gained against the marks. The anchor does not confirm it. */
+        final WideSum laterFillGain = new WideSum();
 
         final MissedGains missedGains = new MissedGains();
 
@@ -84,6 +88,36 @@ final class UnconfirmedGains {
         gainsByProduct.clear();
     }
 
+    /**
+     * Precedes a fill in a product whose marks have changed since the valuation of {@code member}. The positions before the fill may be at
+     * their lowest point at the current marks, which the next revaluation cannot see.
+     */
+    void applyPendingMarks(
+            LedgerMember member, FillReportDecoder fill, long boughtLots, PositionStore positions, Marks marks) {
+        int product = marks.getProduct(fill.contract());
+        ProductGain entry = getOrAddGain(product, member.valuation.version);
+        if (entry.tradeId != fill.tradeId()) {
+            var pendingLoss = new WideSum();
+            for (int contract : marks.getContracts(product)) {
+                pendingLoss.addProduct(
+                        getNetLots(positions, member.index, contract),
+                        member.valuation.getLotValue(contract)
+                                - marks.computeLotValue(contract, marks.getPrice(contract)));
+            }
+            if (toCents(pendingLoss) > toCents(entry.gain)) {
+                entry.gain.copyFrom(pendingLoss);
+            }
+        }
+        if (marks.getLatestAnchorVersion(product) > member.valuation.version) {
+            long previousLots = getNetLots(positions, member.index, fill.contract());
+            long worstValue = marks.computeWorstValue(fill.contract(), previousLots == 0 ? boughtLots : previousLots);
+            long gainPerLot = worstValue - marks.computeLotValue(fill.contract(), fill.price());
+            if (Long.signum(gainPerLot) == Long.signum(boughtLots)) {
+                entry.laterFillGain.addProduct(boughtLots, gainPerLot);
+            }
+        }
+    }
+
     /** Adds the gain of a fill against the marks of {@code version}. */
     void addFill(int product, int contract, long version, long tradeId, long boughtLots, long gainPerLot) {
         ProductGain entry = getOrAddGain(product, version);
@@ -93,11 +127,18 @@ final class UnconfirmedGains {
     }
 
     /** Follows {@link #addFill} for the same fill. {@code positions} includes it. */
-    void addRecentFill(int member, int contract, long boughtLots, long lotValue, PositionStore positions, Marks marks) {
+    void addRecentFill(
+            long nowNs,
+            int member,
+            int contract,
+            long boughtLots,
+            long lotValue,
+            PositionStore positions,
+            Marks marks) {
         long previousLots = getNetLots(positions, member, contract) - boughtLots;
         getOrAddGain(marks.getProduct(contract), marks.getVersion())
                 .missedGains
-                .addFill(marks.missed.getEpoch(), contract, previousLots, boughtLots, lotValue);
+                .addFill(marks.missed.getEpoch(), nowNs, contract, previousLots, boughtLots, lotValue);
     }
 
     /** Moves from the valuation of {@code member} to {@code target}. {@code positions} has its sums over all accounts. */
@@ -123,6 +164,9 @@ final class UnconfirmedGains {
                 // An anchor confirms when it arrives or never, since it vouches for no later fill.
                 entry.confirmedVersion = target.version;
             }
+            if (marks.getLatestAnchorVersion(entry.product) <= target.version) {
+                entry.laterFillGain.clear();
+            }
         }
     }
 
@@ -135,6 +179,7 @@ final class UnconfirmedGains {
             entry.gain.writeSnapshot(output);
             Snapshots.writeBits(output, entry.filledContracts);
             entry.missedGains.writeSnapshot(output);
+            entry.laterFillGain.writeSnapshot(output);
         });
     }
 
@@ -147,6 +192,7 @@ final class UnconfirmedGains {
             if (Snapshots.getVersion(input) >= 4) {
                 Snapshots.readBits(input, entry.filledContracts);
                 entry.missedGains.readSnapshot(input);
+                entry.laterFillGain.readSnapshot(input);
             } else {
                 entry.filledContracts.set(0, contractCount);
             }
@@ -195,6 +241,7 @@ final class UnconfirmedGains {
     private static void restartFromAnchors(
             ProductGain entry, int member, Valuation target, PositionStore positions, Marks marks) {
         var remainingGain = new WideSum();
+        remainingGain.copyFrom(entry.laterFillGain);
         long oldestAnchorVersion = target.version;
         for (int contract : marks.getContracts(entry.product)) {
             long netLots = getNetLots(positions, member, contract);

@@ -22,6 +22,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class OperatorCommandTest {
     private static final String TOKEN_HASH = "0123456789abcdef".repeat(4);
@@ -248,6 +250,26 @@ class OperatorCommandTest {
         assertThat(cluster.getLedger(0).getChange("late").detail()).contains("changed the kill switch of member SMALL");
         assertThat(cluster.getLedger(0).listKillSwitches()).hasSize(1);
         assertThat(cluster.getLedger(0).getChange("unrelated").status()).isNotEqualTo(Change.Status.REJECTED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,REJECTED", "false,COMPLETED"})
+    void delayedMarkIsRejectedOnlyIfASettlementTookPlace(boolean isSettled, Change.Status expectedStatus) {
+        long decisionTimeNs = cluster.getLedger(0).getLogTimeNs();
+        cluster.runFor(Duration.ofSeconds(1));
+        if (!isSettled) {
+            cluster.isolateGroup(cluster.layout.getEngineGroup(1));
+        }
+        String key = exchange.sendCommand(Command.Settle.createAtMarks());
+        cluster.runFor(Duration.ofSeconds(30));
+        cluster.healChannels();
+        assertThat(cluster.getLedger(0).getChange(key).status()).isNotEqualTo(expectedStatus);
+
+        exchange.sendCommand(
+                new LedgerRequest.Submit("late", new Command.SetMark("X1", Prices.parse("99")), decisionTimeNs));
+        cluster.runFor(Duration.ofSeconds(1));
+
+        assertThat(cluster.getLedger(0).getChange("late").status()).isEqualTo(expectedStatus);
     }
 
     @Test

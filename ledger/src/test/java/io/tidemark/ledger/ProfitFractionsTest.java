@@ -8,6 +8,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProfitFractionsTest {
     /** The two members are on different shards. The amounts are in units of 10^-4, as release 0.1.0 left them. */
@@ -34,6 +35,28 @@ class ProfitFractionsTest {
 
         exchange.cluster.layout.listGroups(Role.LEDGER).forEach(exchange.cluster::changeLeader);
         exchange.cluster.runFor(Duration.ofSeconds(5));
+
+        assertCashIsConserved(exchange, 156_250);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B174: a fraction that reaches shard 0 after its settlement goes to the next day",
+            withExceptions = AssertionError.class)
+    void settlementConservesCashIfOnlyShardZeroSettledBeforeTheUpgrade() {
+        TestExchange exchange = TestExchange.createDefault();
+        TestCluster cluster = exchange.cluster;
+        exchange.sendCommand(Command.Settle.createAtMarks());
+        for (int step = 0; step < 100 && !cluster.getLedger(1).isClosingDay(); step++) {
+            cluster.runStep();
+        }
+        addFractions(exchange, 156_250);
+        cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(1));
+        cluster.runFor(Duration.ofMillis(100));
+
+        cluster.layout.listGroups(Role.LEDGER).forEach(cluster::changeLeader);
+        cluster.healChannels();
+        cluster.runFor(Duration.ofSeconds(5));
 
         assertCashIsConserved(exchange, 156_250);
     }

@@ -18,7 +18,7 @@ class RecentFillsTest {
             for (int fillCount = 1; fillCount <= 6; fillCount++) {
                 long boughtLots = sign * (1L + random.nextInt(9));
                 long lotValue = 90L + random.nextInt(21);
-                fills.addFill(epoch, boughtLots, lotValue);
+                fills.addFill(epoch, /* nowNs= */ epoch, boughtLots, lotValue);
                 expectedGain += Math.max(0, boughtLots * (markLotValue - lotValue));
 
                 var gain = new WideSum();

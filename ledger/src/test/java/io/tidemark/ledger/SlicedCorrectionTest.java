@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Member WIDE has so many accounts that its revaluation takes several entries. Its net position is zero. */
+/** Member WIDE has so many accounts that its revaluation takes several entries. Its net position is zero. LAST follows it on its shard. */
 class SlicedCorrectionTest {
     private static final int ACCOUNT_COUNT = Corrector.MAX_SLICE_COST + 2;
     private static final int WIDE = 2;
@@ -100,9 +100,31 @@ class SlicedCorrectionTest {
                 .containsExactly(Reason.NONE, Reason.INSUFFICIENT_FUNDS);
     }
 
+    @Test
+    void fallThatReversesDuringAPassCountsForTheMembersAtItsEnd() {
+        exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 900_000_00);
+        exchange.executeTrade("Z", "X2", Side.BUY, 1, "100");
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 499, "90");
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 500, "100");
+        cluster.runFor(Duration.ofSeconds(2));
+
+        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 499, "90");
+        cluster.runFor(Duration.ofMillis(2));
+        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 500, "100");
+        cluster.runFor(Duration.ofMillis(5));
+        cluster.restoreSecondReplicas();
+        cluster.runFor(Duration.ofSeconds(2));
+
+        // The lowest mark of X2 is 90.0625.
+        assertThat(exchange.getFunds("LAST"))
+                .returns(1_000_00L, LedgerFunds::recordedEquity)
+                .returns(900_63L, LedgerFunds::withdrawableEquity);
+    }
+
     /** The first half of the accounts is long one lot of X1, and the second half is short one. */
     private static Exchange createExchange() {
         ReferenceDataBuilder builder = TestExchange.createReferenceData().addMember("WIDE", Money.format(EQUITY));
+        builder.addMember("PADDING", "0").addMember("LAST", "1000").addAccount("Z", "LAST", 0, "");
         builder.setLimit(LimitScope.MEMBER, "WIDE", "X", ACCOUNT_COUNT);
         IntStream.range(0, ACCOUNT_COUNT).forEach(index -> builder.addAccount("W" + index, "WIDE", 0, ""));
         ReferenceData data = builder.build();

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT falls to 80 during a partition. M cannot fund 100 lots of BACK at 100 and their loss against that mark. */
 class StaleGatewayMarkTest {
@@ -160,6 +161,46 @@ class StaleGatewayMarkTest {
     }
 
     @Test
+    void gatewayTakesNoOrderForAnEngineThatOnlyHearsItsPeerAndTheShards() {
+        cutChannelsFromBackEngine();
+        cluster.runFor(Duration.ofSeconds(1));
+        market.openLots("FRONT", 500, "80");
+
+        cluster.runFor(CORRECTION_CYCLE.multipliedBy(2));
+
+        assertThat(buyBack()).isEqualTo("rejected engine_unavailable");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B222: an engine that can send neither to its peer nor to a shard keeps its old marks for over 2 s",
+            withExceptions = AssertionError.class)
+    void engineThatOnlyHearsItsPeerAndTheShardsTakesNoOrderAtAMarkOfTwoSeconds() {
+        // The engine's marks are current while the shards relay the trades.
+        cluster.cutChannel(backEngine, leadEngine);
+        market.openLots("FRONT", 500, "100");
+        cluster.runFor(CORRECTION_CYCLE);
+        cluster.layout.listGroups(Role.LEDGER).forEach(shard -> partitionGroups(shard, backEngine));
+        market.exchange.sendOrder("L", "FRONT", Side.SELL, Effect.OPEN, 500, "80");
+        market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 500, "80");
+
+        cluster.runFor(CORRECTION_CYCLE.plusMillis(10));
+
+        assertThat(buyBack()).startsWith("rejected");
+    }
+
+    @Test
+    void engineTakesOrdersThroughoutTheOutageOfAllShards() {
+        cluster.layout.listGroups(Role.LEDGER).forEach(shard -> cluster.cutChannel(backEngine, shard));
+
+        for (int order = 0; order < 40; order++) {
+            long orderId = market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 1, "100");
+            cluster.runFor(Duration.ofMillis(100));
+            assertThat(market.exchange.getStatus(orderId)).isEqualTo("accepted");
+        }
+    }
+
+    @Test
     void engineTakesOrdersThroughoutTheOutageOfItsPeer() {
         cluster.isolateGroup(leadEngine);
 
@@ -200,6 +241,12 @@ class StaleGatewayMarkTest {
             cluster.runFor(CORRECTION_CYCLE.dividedBy(termCount));
             cluster.transferLeadershipAndRestartTimeouts(GATEWAY);
         }
+    }
+
+    private void cutChannelsFromBackEngine() {
+        cluster.cutChannel(backEngine, leadEngine);
+        cluster.layout.listGroups(Role.LEDGER).forEach(shard -> cluster.cutChannel(backEngine, shard));
+        market.openLots("FRONT", 500, "100");
     }
 
     private long sendBuy() {

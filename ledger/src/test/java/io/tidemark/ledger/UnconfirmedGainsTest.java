@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
@@ -296,6 +297,102 @@ class UnconfirmedGainsTest {
         market.healChannels();
 
         assertWithheld("0");
+    }
+
+    @Test
+    void closeAboveAFallInOneBacklogStaysUnconfirmed() {
+        buyLots("NEXT", 1, "100");
+        market.openLots("FRONT", 1_000, "100");
+        cutFeeds();
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendClose("NEXT", "100");
+
+        market.healChannels();
+
+        assertWithheld("100");
+    }
+
+    /** In one of the phases, the response to a probe lies between the close and the reversal. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900})
+    void closeBetweenAFallAndItsReversalStaysUnconfirmed(int phaseMs) {
+        buyLots("NEXT", 1, "100");
+        market.openLots("FRONT", 1_000, "100");
+        market.cluster.runFor(Duration.ofMillis(phaseMs));
+        cutFeeds();
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendClose("NEXT", "100");
+        sendTrade("C", "L", "FRONT", 1_000, "100");
+
+        market.healChannels();
+
+        assertWithheld("300");
+    }
+
+    @Test
+    void closeAtAFallInOneBacklogWithholdsNothing() {
+        buyLots("NEXT", 1, "100");
+        market.openLots("FRONT", 1_000, "100");
+        cutFeeds();
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendClose("NEXT", "90");
+
+        market.healChannels();
+
+        assertWithheld("0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100,100", "90,0"})
+    void markConfirmsNoLaterCloseInTheSameBacklog(String closePrice, String expected) {
+        buyLots("NEXT", 1, "100");
+        cutFeeds();
+        market.exchange.sendCommand(MarkFixture.createProductMark("FRONT", "90"));
+        market.cluster.runFor(Duration.ofMillis(50));
+        sendClose("NEXT", closePrice);
+
+        market.healChannels();
+
+        assertWithheld(expected);
+    }
+
+    /** In some of the phases, the backlog of FRONT's engine starts with the response to a probe. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900})
+    void closeOnAnotherEngineAfterAReversalInABacklogStaysUnconfirmed(int phaseMs) {
+        buyLots("BACK", 1, "100");
+        market.openLots("FRONT", 1_000, "100");
+        market.cluster.runFor(Duration.ofMillis(phaseMs));
+        cutFeeds();
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendTrade("C", "L", "FRONT", 1_000, "100");
+        sendClose("BACK", "100");
+
+        market.healChannels();
+
+        assertWithheld("300");
+    }
+
+    @Test
+    void earlierClosesOfAContinuousTraderExpire() {
+        buyLots("NEXT", 60, "100");
+        market.openLots("FRONT", 1_000, "100");
+        for (int close = 0; close < 60; close++) {
+            sendClose("NEXT", "100");
+        }
+
+        reverseFallInOneBacklog();
+
+        // Each lot counts 100. The two held lots and the 14 closes of the last 2 s are the most that may count.
+        LedgerFunds funds = market.exchange.getFunds("M");
+        assertThat(funds.recordedEquity() - funds.withdrawableEquity())
+                .isBetween(Money.parse("200"), Money.parse("1600"));
+    }
+
+    private void sendClose(String contract, String price) {
+        market.exchange.sendOrder("L", contract, Side.BUY, Effect.OPEN, 1, price);
+        market.exchange.sendOrder("M", contract, Side.SELL, Effect.CLOSE, 1, price);
+        market.cluster.runFor(Duration.ofMillis(150));
     }
 
     private void reverseFallInOneBacklog() {

@@ -47,11 +47,11 @@ public final class RecentDecisions {
         }
     }
 
-    /** Records a valid command. */
-    public void addDecision(ParsedCommand command, ReferenceData referenceData, long nowNs) {
-        for (String setting : listSettings(command.request.command(), referenceData)) {
+    /** Records a command that takes effect. */
+    public void addDecision(Command command, int checksum, ReferenceData referenceData, long nowNs) {
+        for (String setting : listSettings(command, referenceData)) {
             decisionsBySetting.remove(setting);
-            decisionsBySetting.put(setting, new Decision(nowNs, command.getChecksum()));
+            decisionsBySetting.put(setting, new Decision(nowNs, checksum));
             if (decisionsBySetting.size() > MAX_SETTING_COUNT) {
                 decisionsBySetting.remove(decisionsBySetting.keySet().iterator().next());
             }
