@@ -20,6 +20,8 @@ Before, an operator's mark of the previous lead did not override that lead's ear
 
 **A second cause,** which 6 of 300 seeds of the new property test showed: a contract that was listed before the new lead's first lead trade copied that lead's mark without its distance, and lost the basis at that trade.
 
+**A bug of the fix (B275).** Simulator seed 27262 found a mark between two ticks, which an operator cannot repeat. See [B275](b275-basis-between-ticks.md).
+
 **Tests.** `BasisPropertyTest` draws rolls in both directions, trades of up to 2,500 lots, marks, listings and limits at unchanged prices. `MarkStabilityTest` has the three variants.
 `PlainMarks` and the verifier's `MarkReplay` follow the new rule. The script passes in its three variants.
 

@@ -259,7 +259,8 @@ public final class MarkCalculator {
         long markDistance = basis + computeMark(contract) - averageLeadTrades(contract, basis);
         Contract widest = terms.getWidestTerms(contract);
         long range = widest.upperLimit() - widest.lowerLimit();
-        return selectMedian(-range, range, selectMedian(basis, markDistance, basisEvidence.computeDistance(contract)));
+        long distance = selectMedian(basis, markDistance, basisEvidence.computeDistance(contract));
+        return selectMedian(-range, range, widest.roundToward(distance, markDistance));
     }
 
     private long averageLeadTrades(int contract, long basis) {

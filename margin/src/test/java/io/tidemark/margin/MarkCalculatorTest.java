@@ -47,6 +47,18 @@ class MarkCalculatorTest {
     }
 
     @Test
+    void basisIsAMultipleOfTheTick() {
+        calculator.recordTrade(FRONT, 0, 1, Prices.parse("2"), 100, 100);
+        calculator.recordTrade(BACK, 0, 2, Prices.parse("5"), 20, 20);
+        calculator.recordTrade(FRONT, 0, 3, Prices.parse("2.1"), 20, 120);
+
+        calculator.recordTrade(BACK, 0, 4, Prices.parse("5"), 1, 200);
+
+        assertThat(calculator.getBasis(BACK)).isEqualTo(Prices.ONE);
+        assertThat(listMarks(calculator)).endsWith("5");
+    }
+
+    @Test
     void tradeOfAClosedDayPrecedesTheSettlementWhateverItsStamp() {
         calculator.getEvents().setAnchor(BACK, new Anchor(1, 5, 5, Prices.parse("4"), 0));
         calculator.recordTrade(MINI, 0, 1_000, Prices.parse("3"), 200, 200);

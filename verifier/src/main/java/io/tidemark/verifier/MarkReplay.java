@@ -133,8 +133,9 @@ final class MarkReplay {
         BigDecimal markDistance =
                 basis.add(computeMark(contract)).subtract(getAverage(contract, leadTrades.size(), basis));
         BigDecimal range = contract.upperLimit().subtract(contract.lowerLimit());
-        return selectMedian(
-                range.negate(), range, selectMedian(basis, markDistance, ProductTrades.findMedian(sharesByDistance)));
+        BigDecimal distance = selectMedian(basis, markDistance, ProductTrades.findMedian(sharesByDistance));
+        BigDecimal moveSum = distance.subtract(markDistance).multiply(BigDecimal.valueOf(FULL_SHARE));
+        return selectMedian(range.negate(), range, ProductTrades.roundAverage(contract, markDistance, moveSum));
     }
 
     /** Returns the average of what the first {@code leadTradeCount} lead trades imply for {@code contract}, with {@code basis} added. */

@@ -192,7 +192,8 @@ final class PlainMarks {
         }
         sharesByDistance.merge(basis, missingShare, Long::sum);
         long markDistance = basis + computeMark(contract) - averageLeadTrades(contract, basis);
-        return computeMedian(LongStream.of(basis, markDistance, findWeightedMedian(sharesByDistance)));
+        long distance = computeMedian(LongStream.of(basis, markDistance, findWeightedMedian(sharesByDistance)));
+        return data.getContract(contract).roundToward(distance, markDistance);
     }
 
     private void recordSamples(int contract, long price) {
