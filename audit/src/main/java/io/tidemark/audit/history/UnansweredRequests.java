@@ -51,13 +51,21 @@ final class UnansweredRequests<T> {
         for (int index = 0; index < requests.size(); index++) {
             HistoryRow request = rowAccessor.apply(requests.get(index));
             if (request.type() == getRequestType(response) && hasSameTerms(request, response)) {
-                if (response.type() != HistoryType.REJECTED || isAcceptedAsSent(request, response)) {
+                if (repeatsRejectedTerms(request, response)) {
                     return index;
                 }
                 oldestIndex = oldestIndex < 0 ? index : oldestIndex;
             }
         }
         return oldestIndex;
+    }
+
+    private static boolean repeatsRejectedTerms(HistoryRow request, HistoryRow response) {
+        return switch (response.type()) {
+            case REJECTED -> isAcceptedAsSent(request, response);
+            case DEPOSIT_REJECTED, WITHDRAW_REJECTED -> response.amount() == request.amount();
+            default -> true;
+        };
     }
 
     /** Requests with one id can be answered out of order: an invalid replace overtakes one that is at the engine. */

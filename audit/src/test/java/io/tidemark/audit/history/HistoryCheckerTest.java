@@ -38,6 +38,17 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void acceptsAReusedTransferIdThatIsRejectedWhileTheFirstWithdrawalWaits() {
+        script.add(HistoryType.WITHDRAW, "", 1, 5)
+                .add(HistoryType.WITHDRAW, "", 1, 7)
+                .add(HistoryType.WITHDRAW_REJECTED, "", 1, 7, Reason.DUPLICATE_TRANSFER_ID)
+                .add(HistoryType.WITHDRAWN, "", 1, 5);
+        checkRows();
+
+        assertThat(checker.getUnansweredCount()).isZero();
+    }
+
+    @Test
     void detectsAMissingEvent() {
         script.acceptOrder("A", 1, 1)
                 .acceptOrder("A", 2, 1)
