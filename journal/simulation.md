@@ -56,3 +56,13 @@ were caught there: 8 by seed 1, 15 by seed 9, and the last, `incomplete-snapshot
 | `DisconnectCheck` | `lose-gateway-without-survey`, `report-loss-late` |
 | `CancelCheck` | `place-behind-cancel-all`, `forward-cancel-of-other-order` |
 | One answer per request | `no-duplicate-request-check`, `acknowledge-uncommitted-message`, `no-channel-rewind` |
+
+## The checks of release 0.4.0, at commit ca263ee5
+
+| Command | Result | Duration on a busy machine |
+|---|---|---|
+| `THREAD_COUNT=3 simulation/planted-bugs/run` | 50 of 50 caught, and each of those seeds passes without its patch | 51 minutes |
+| `replication/planted-bugs/run` | 9 of 9 caught | 7 minutes |
+| `model/run --large`, in a heap of 32 GB | 99 checks, no unexpected result | 39 minutes |
+
+All but one of the 50 were caught by seed 50. `no-channel-rewind` took 421 seeds, so the build's seeds alone would miss it.
