@@ -39,7 +39,7 @@ final class HolderChannels {
                 .requestNumber(request.requestNumber)
                 .requestAgeNs(nowNs - request.arrivalTimeNs)
                 .availableElsewhere(
-                        ResourceIds.isFunds(pool.resource)
+                        ResourceIds.isFunds(pool.resource) && !request.isDenialDeferred
                                 ? pool.getAvailableBoundFor(request, nowNs)
                                 : Long.MAX_VALUE);
         writer.send(request.loan.holder, allocationEncoder);

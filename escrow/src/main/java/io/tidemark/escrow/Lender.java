@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
@@ -272,6 +273,17 @@ public final class Lender {
     public long lendReserve(Pool pool, int holder, int epoch, long amount) {
         markDirty(pool);
         return pool.lendSettled(getOrAddLoan(pool, holder, epoch), amount);
+    }
+
+    /** Sets which holders' waiting requests are not denied, because the pool is about to gain credit. It affects no later request. */
+    public void deferDenials(Pool pool, IntPredicate holderFilter) {
+        for (WaitingRequest request : pool.requests) {
+            boolean isDeferred = holderFilter.test(request.loan.holder);
+            if (request.isDenialDeferred != isDeferred) {
+                request.isDenialDeferred = isDeferred;
+                markDirty(pool);
+            }
+        }
     }
 
     /** Stops lending to {@code epoch} of {@code holder} and to its older epochs. */

@@ -133,7 +133,7 @@ final class Rebalancer {
         long nextDenialTimeNs = Long.MAX_VALUE;
         for (Iterator<WaitingRequest> requests = pool.requests.iterator(); requests.hasNext(); ) {
             WaitingRequest request = requests.next();
-            if (!request.isBlocked() || request.smallestClaim <= bound) {
+            if (!request.isBlocked() || request.smallestClaim <= bound || request.isDenialDeferred) {
                 continue;
             }
             long denialTimeNs = request.getTimeAfterRoundTripsNs(SWEEP_DELAY_ROUND_TRIPS) + PROVISIONAL_WAIT_NS;

@@ -1,5 +1,6 @@
 package io.tidemark.escrow;
 
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -28,6 +29,7 @@ final class WaitingRequest {
     private final long refillTimeNs;
 
     boolean isAnswered;
+    boolean isDenialDeferred;
 
     /** What the current entry grants. It is 0 between entries. */
     long plannedGrant;
@@ -59,6 +61,7 @@ final class WaitingRequest {
         claimAgeNs = snapshot.readLong();
         refillTimeNs = snapshot.readLong();
         isAnswered = snapshot.readBoolean();
+        isDenialDeferred = Snapshots.getVersion(snapshot) >= 4 && snapshot.readBoolean();
     }
 
     /** Returns the sum of the grants that the holder had not received when it asked. */
@@ -120,5 +123,6 @@ final class WaitingRequest {
         output.writeLong(claimAgeNs);
         output.writeLong(refillTimeNs);
         output.writeBoolean(isAnswered);
+        output.writeBoolean(isDenialDeferred);
     }
 }

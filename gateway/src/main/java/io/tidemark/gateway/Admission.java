@@ -583,7 +583,12 @@ final class Admission {
         long lotMargin = computeOpeningFreeze(request, order.contract, order.isBuy);
         long cents = exposure.computeCentsWith((int) request.quantity, lotMargin);
         long extraCents = cents - order.frozen;
-        boolean addsLoss = request.lotLoss > 0 && exposure.isMoreAggressive(order.isBuy, request.price);
+        // A reducing replace may keep its freeze, and a higher margin rate then adds nothing to the tolerance.
+        long keptMargin = Math.min(lotMargin - request.lotLoss, exposure.getLatestLotMargin());
+        boolean addsLoss = exposure.isMoreAggressive(order.isBuy, request.price)
+                && OffMarketLoss.computeOpeningExcess(
+                                contracts.computeLoss(order.contract, order.isBuy, request.price), keptMargin)
+                        > 0;
         if (extraLots == 0
                 && (extraCents == 0
                         || (!addsLoss && exposure.isCoveredAtLatestFreeze((int) request.quantity, request.price)))) {

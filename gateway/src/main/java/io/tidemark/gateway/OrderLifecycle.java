@@ -253,7 +253,9 @@ final class OrderLifecycle {
         positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
         boolean hadUnfrozenLoss = updateUnfrozenLoss(order, account);
         long lossCents = Math.max(
-                order.securesLoss || hasOpeningLoss(order, fill) ? returnSecuredLoss(order, account) : 0,
+                order.securesLoss || hasOpeningLoss(order, fill) || hasLowerTerms(order, fill)
+                        ? returnSecuredLoss(order, account)
+                        : 0,
                 computeClosingLoss(order, fill));
         if (lossCents > 0 && FillAcks.isAwaited(fill)) {
             fillAcks.sendLossReturn(account, order, fill, lossCents);
@@ -383,6 +385,13 @@ final class OrderLifecycle {
                                 contracts.computeLoss(order.contract, order.isBuy, fill.price()),
                                 fill.frozenAmount() / fill.quantity())
                         > 0;
+    }
+
+    /** Returns whether the engine has collected by lower margin terms. The shard withholds what they free until this gateway has them. */
+    private boolean hasLowerTerms(Order order, OrderFilledDecoder fill) {
+        return order.isOpening
+                && fill.uncollectedFreeze() > 0
+                && fill.frozenAmount() / fill.quantity() < contracts.computeLotMargin(order.contract, fill.price());
     }
 
     /** Returns the loss of a closing fill if the margin that it releases may have secured some of that, and otherwise 0. */

@@ -72,6 +72,9 @@ final class Corrector {
     /** Of the latest pass that has ended. */
     private Valuation completedValuation;
 
+    /** The first version of the marks that has the current margin rates and spreads. */
+    private long termsVersion;
+
     // Of the latest pass.
     private Valuation passValuation;
     private long passStartNs;
@@ -155,6 +158,7 @@ final class Corrector {
 
     void onMarginRateChange() {
         marks.onMarginRateChange();
+        termsVersion = marks.getVersion();
         hasOperatorChange = true;
     }
 
@@ -193,6 +197,15 @@ final class Corrector {
             enqueueMemberFirst(member);
         }
         return false;
+    }
+
+    /** Returns whether the member's figures reflect the current margin rates and spreads. If not, it is revalued next. */
+    boolean requireCurrentTerms(LedgerMember member) {
+        return requireVersion(member, termsVersion);
+    }
+
+    boolean hasCurrentTerms(LedgerMember member) {
+        return member.valuation.version >= termsVersion;
     }
 
     /** Returns the version of the marks that all members' figures reflect. */
@@ -271,6 +284,7 @@ final class Corrector {
         output.writeLong(noticeWallTimeUs);
         output.writeLong(noticeArrivalNs);
         completedValuation.writeSnapshot(output, writtenVersions);
+        output.writeLong(termsVersion);
     }
 
     void readSnapshot(DataInput input, Map<Long, Valuation> readVersions) throws IOException {
@@ -293,6 +307,7 @@ final class Corrector {
         completedValuation = Snapshots.getVersion(input) >= 4
                 ? Valuation.readSnapshot(input, shard.getReferenceData(), readVersions)
                 : passValuation;
+        termsVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
     }
 
     /** An entry that leaves work requests the next at once, so the interval between the two measures a commit. */

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
 import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ExposureReportDecoder;
@@ -37,6 +38,9 @@ final class FundsMonitor {
 
     private final Map<Integer, Shortfall> shortfalls = new TreeMap<>();
 
+    /** By product, the lowest margin rate of the trading day, if it has been raised. */
+    private final Map<Integer, Long> earlierMarginRates = new TreeMap<>();
+
     /** A cache for one entry, so it is not in snapshots. */
     private @Nullable StaleExposure staleExposure;
 
@@ -56,6 +60,21 @@ final class FundsMonitor {
         shard.lender.setTargets(shard.getFundsPool(member), member.getTargetEquity(), member.getRequirement());
         updateHold(member);
         membersToReview.set(member.index);
+    }
+
+    void onMarginTermsChange(ReferenceData previousData) {
+        for (int product = 0; product < previousData.getProductCount(); product++) {
+            long marginRate = previousData.getProduct(product).marginRate();
+            if (marginRate < shard.getReferenceData().getProduct(product).marginRate()) {
+                earlierMarginRates.merge(product, marginRate, Math::min);
+            }
+        }
+    }
+
+    /** The settlement has expired all orders, and the shard has all of their fills. */
+    void onDaySettled() {
+        earlierMarginRates.clear();
+        staleExposure = null;
     }
 
     void setWithdrawalHold(LedgerMember member, long amount) {
@@ -147,6 +166,10 @@ final class FundsMonitor {
             output.writeInt(entry.getKey());
             entry.getValue().writeSnapshot(output);
         });
+        Snapshots.writeEach(output, earlierMarginRates.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
+        });
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -157,6 +180,9 @@ final class FundsMonitor {
         Snapshots.readEach(
                 input,
                 () -> getOrAddShortfall(members.getMember(input.readInt())).readSnapshot(input));
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readEach(input, () -> earlierMarginRates.put(input.readInt(), input.readLong()));
+        }
     }
 
     /**
@@ -172,7 +198,8 @@ final class FundsMonitor {
 
     private long computeStaleLoss(LedgerMember member) {
         if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds.getStaleEngines())) {
-            staleExposure = new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines(), marks);
+            staleExposure =
+                    new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines(), marks, earlierMarginRates);
         }
         return staleExposure.computeLoss(member, members.getMemberPositions(), marks);
     }

@@ -128,11 +128,17 @@ final class GatewayPositions {
     }
 
     void onMarginTermsAck(int sourceGroup, long changeNumber) {
-        updateTerms(sourceGroup, gateway -> gatewayTerms.acknowledgeChange(gateway, changeNumber));
+        updateTerms(sourceGroup, gateway -> gatewayTerms.acknowledgeChange(gateway, changeNumber, shard.getNowNs()));
+    }
+
+    /** Returns whether {@code holder} is a gateway that has margin terms which this shard is about to get. */
+    boolean hasNewerTerms(int holder) {
+        return holder < firstUnreclaimedEpochs.length && gatewayTerms.isAhead(holder, shard.getNowNs());
     }
 
     /** Takes effect with each member's next revaluation. */
     void onMarginTermsChange(long changeNumber, ReferenceData previousData) {
+        monitor.onMarginTermsChange(previousData);
         gatewayTerms.addReductions(changeNumber, previousData, shard.getReferenceData());
         hedgedAccounts.stream().forEach(account -> {
             FillDifference difference = Objects.requireNonNull(differencesByAccount.get(account));

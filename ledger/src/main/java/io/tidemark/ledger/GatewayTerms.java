@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Bounds the spreads, margin rates and minimum margins by which each gateway funds closes. It may apply a change later than the shard. */
 final class GatewayTerms {
@@ -27,7 +28,17 @@ final class GatewayTerms {
     private record Reduction(
             long changeNumber, boolean isMarginRate, int index, long previousValue, BitSet pendingGateways) {}
 
+    /** A channel selects another route about 400 ms after a link has broken. */
+    private static final long MAX_CHANGE_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    private static final long NO_CHANGE = -1;
+
     private final List<Reduction> reductions = new ArrayList<>();
+    private long lastChangeNumber = NO_CHANGE;
+
+    // By gateway, the latest acknowledgement that has preceded its change, and its time.
+    private final long[] earlyChangeNumbers;
+    private final long[] earlyAckTimesNs;
 
     // By gateway.
     private final int[] spreadCounts;
@@ -36,12 +47,20 @@ final class GatewayTerms {
     GatewayTerms(int gatewayCount, int spreadCount) {
         spreadCounts = new int[gatewayCount];
         Arrays.fill(spreadCounts, spreadCount);
+        earlyChangeNumbers = new long[gatewayCount];
+        Arrays.fill(earlyChangeNumbers, NO_CHANGE);
+        earlyAckTimesNs = new long[gatewayCount];
         terms = new Terms[gatewayCount];
         Arrays.setAll(terms, this::computeTerms);
     }
 
     Terms getTerms(int gateway) {
         return terms[gateway];
+    }
+
+    /** Returns whether {@code gateway} has recently acknowledged a change that the shard still lacks. */
+    boolean isAhead(int gateway, long nowNs) {
+        return earlyChangeNumbers[gateway] > lastChangeNumber && nowNs - earlyAckTimesNs[gateway] < MAX_CHANGE_DELAY_NS;
     }
 
     boolean hasDifferentTerms(Valuation valuation) {
@@ -54,6 +73,7 @@ final class GatewayTerms {
         if (changeNumber < 0) {
             return;
         }
+        lastChangeNumber = Math.max(lastChangeNumber, changeNumber);
         for (int product = 0; product < previous.getProductCount(); product++) {
             long marginRate = previous.getProduct(product).marginRate();
             if (current.getProduct(product).marginRate() < marginRate) {
@@ -70,10 +90,14 @@ final class GatewayTerms {
     }
 
     /**
-     * Returns whether the terms of {@code gateway} have changed. An acknowledgement that precedes its change has no effect, and shard 0
-     * repeats it when the command completes.
+     * Returns whether the terms of {@code gateway} have changed. Only the latest acknowledgement that precedes its change is kept,
+     * and shard 0 repeats each when the command completes.
      */
-    boolean acknowledgeChange(int gateway, long changeNumber) {
+    boolean acknowledgeChange(int gateway, long changeNumber, long nowNs) {
+        if (changeNumber > lastChangeNumber) {
+            earlyChangeNumbers[gateway] = changeNumber;
+            earlyAckTimesNs[gateway] = nowNs;
+        }
         for (Reduction reduction : reductions) {
             if (reduction.changeNumber() == changeNumber) {
                 reduction.pendingGateways().clear(gateway);
@@ -93,6 +117,9 @@ final class GatewayTerms {
         for (int count : spreadCounts) {
             output.writeInt(count);
         }
+        output.writeLong(lastChangeNumber);
+        Snapshots.writeLongs(output, earlyChangeNumbers);
+        Snapshots.writeLongs(output, earlyAckTimesNs);
         Snapshots.writeEach(output, reductions, reduction -> {
             output.writeLong(reduction.changeNumber());
             output.writeBoolean(reduction.isMarginRate());
@@ -109,6 +136,9 @@ final class GatewayTerms {
             for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
                 spreadCounts[gateway] = input.readInt();
             }
+            lastChangeNumber = input.readLong();
+            Snapshots.readLongs(input, earlyChangeNumbers);
+            Snapshots.readLongs(input, earlyAckTimesNs);
             Snapshots.readEach(input, () -> {
                 var reduction = new Reduction(
                         input.readLong(), input.readBoolean(), input.readInt(), input.readLong(), new BitSet());
@@ -121,8 +151,12 @@ final class GatewayTerms {
 
     private void addReduction(long changeNumber, boolean isMarginRate, int index, long previousValue) {
         var gateways = new BitSet();
-        gateways.set(0, terms.length);
-        reductions.add(new Reduction(changeNumber, isMarginRate, index, previousValue, gateways));
+        for (int gateway = 0; gateway < terms.length; gateway++) {
+            gateways.set(gateway, earlyChangeNumbers[gateway] != changeNumber);
+        }
+        if (!gateways.isEmpty()) {
+            reductions.add(new Reduction(changeNumber, isMarginRate, index, previousValue, gateways));
+        }
     }
 
     private boolean updateTerms(int gateway) {

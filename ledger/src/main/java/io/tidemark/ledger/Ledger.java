@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.StepPacer;
 import io.tidemark.ledger.archive.ArchiveState;
 import io.tidemark.ledger.command.CommandAssembler;
@@ -91,6 +92,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
+    private final CreditRequestDecoder creditRequestDecoder = new CreditRequestDecoder();
     private final FillAckDecoder fillAckDecoder = new FillAckDecoder();
     private final FeedProgressDecoder progressDecoder = new FeedProgressDecoder();
     private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
@@ -224,6 +226,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID -> {
                 shard.getCounter(LedgerCounter.CREDIT_REQUESTS_TOTAL).increment();
                 shard.lender.onMessage(sourceGroup, buffer, offset);
+                if (Messages.getTemplateId(buffer, offset) == CreditRequestDecoder.TEMPLATE_ID) {
+                    onCreditRequest(sourceGroup, Messages.wrapDecoder(creditRequestDecoder, buffer, offset));
+                }
             }
             case CreditReturnDecoder.TEMPLATE_ID -> {
                 shard.getCounter(LedgerCounter.CREDIT_RETURNS_TOTAL).increment();
@@ -353,6 +358,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         int tradingDay = getTradingDay();
         settlement.settleIfReady();
         if (tradingDay != getTradingDay()) {
+            monitor.onDaySettled();
             stepPermits.forgetStepLosses(member -> members.getMember(member).getMarginCall() > 0);
         }
         deficits.publishChanges();
@@ -371,6 +377,21 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private void onRevalued(LedgerMember member) {
         monitor.onFiguresChanged(member);
         feeds.getGatewayPositions().onRevalued(member);
+        if (corrector.hasCurrentTerms(member)) {
+            shard.lender.deferDenials(shard.getFundsPool(member), feeds.getGatewayPositions()::hasNewerTerms);
+        }
+    }
+
+    /** A claim may need the margin that a change frees, so it is not denied until the member's figures have that change. */
+    private void onCreditRequest(int holder, CreditRequestDecoder request) {
+        if (request.smallestClaim() > 0 && ResourceIds.isFunds(request.resource())) {
+            LedgerMember member = members.getMember(ResourceIds.getOwner(request.resource()));
+            if (!corrector.requireCurrentTerms(member)) {
+                shard.lender.deferDenials(shard.getFundsPool(member), anyHolder -> true);
+            } else if (feeds.getGatewayPositions().hasNewerTerms(holder)) {
+                shard.lender.deferDenials(shard.getFundsPool(member), feeds.getGatewayPositions()::hasNewerTerms);
+            }
+        }
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import java.util.BitSet;
+import java.util.Map;
 
 /** Bounds the losses that one set of stale engines can hide from a shard. It is immutable. */
 final class StaleExposure {
@@ -17,7 +18,9 @@ final class StaleExposure {
     /** The most that a fill on a stale engine can lose per cent of its freeze. */
     private final double maxLossRatio;
 
-    StaleExposure(ReferenceData referenceData, BitSet staleEngines, Marks marks) {
+    /** @param earlierMarginRates by product, a lower margin rate at which a live order or a hidden fill may have frozen its credit */
+    StaleExposure(
+            ReferenceData referenceData, BitSet staleEngines, Marks marks, Map<Integer, Long> earlierMarginRates) {
         this.referenceData = referenceData;
         this.staleEngines = (BitSet) staleEngines.clone();
         double ratio = 0;
@@ -32,6 +35,14 @@ final class StaleExposure {
                         - referenceData.computeLotValue(index, lowerBound);
                 long minLotMargin =
                         referenceData.computeLotMargin(index, Math.max(lowerBound, Math.min(upperBound, 0)));
+                long marginRate = referenceData.getProduct(contract.product()).marginRate();
+                long earlierRate = earlierMarginRates.getOrDefault(contract.product(), marginRate);
+                if (earlierRate < marginRate) {
+                    // The lot margin is rounded up by less than a cent.
+                    minLotMargin = Math.max(
+                            contract.minMarginCents(),
+                            MarginMath.multiplyDivide(Math.max(0, minLotMargin - 1), earlierRate, marginRate));
+                }
                 ratio = Math.max(ratio, (double) MarginMath.roundDownToCents(range) / Math.max(1, minLotMargin));
             }
         }

@@ -66,6 +66,18 @@ class StaleFeedTest {
     }
 
     @Test
+    void creditOnASilentEngineCountsAtTheLowestMarginRateOfTheDay() {
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 19_000_00);
+        exchange.placeBuyOrder("S1", 10, "100");
+        exchange.executeCommand(new Command.SetMarginRate("X", 2_000));
+        cluster.restoreSecondReplicas();
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
+    }
+
+    @Test
     void withdrawalWaitsForAnEngineThatHasNoCreditOfTheMember() {
         exchange.executeTrade("S1", "X1", Side.BUY, 4, "100");
         exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 600_00);

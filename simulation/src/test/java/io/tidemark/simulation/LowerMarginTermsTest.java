@@ -85,6 +85,23 @@ class LowerMarginTermsTest extends HedgedAccountTest {
     }
 
     @Test
+    void freezeThatAFillAtTheLowerRateLeavesIsNotSpentBeforeTheGatewayHasTheRate() {
+        assertSucceeds(createDeposit("100000"), createBuy(0, 10, "100"));
+        long idleCents = exchange.getGateway(0).getView().getIdleFunds(MEMBER);
+        exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
+        sendMarginRate(500);
+
+        for (int fill = 0; fill < 10; fill++) {
+            assertResponse(createCounterOrder(X1, Side.SELL, 1, "100"), Reason.NONE);
+            runForMs(20);
+        }
+
+        assertThat(exchange.getGateway(0).getView().getIdleFunds(MEMBER))
+                .isPositive()
+                .isEqualTo(idleCents);
+    }
+
+    @Test
     void lostGatewayKeepsNoMarginOnceTheCommandIsComplete() {
         exchange.getCluster().getGroupNodes(0).forEach(SimulatedNode::crashProcess);
         Call change = sendMarginRate(500);

@@ -164,6 +164,16 @@ class OutdatedStateTest extends ScriptedTest {
     }
 
     @Test
+    void replaceThatKeepsItsFreezeTakesNoToleranceFromAHigherMarginRate() {
+        var order = createSell(0, 10, "100");
+        assertSucceeds(order, createCommand(new Command.SetMarginRate("P", 4_000)));
+
+        // Each lot has frozen 100, which secures a loss of 50.
+        assertResponse(createReplace(order, 10, "94.99"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createReplace(order, 10, "95"), Reason.NONE);
+    }
+
+    @Test
     void haltRefusesAReplaceThatWaitsForLotsAndLeavesItsOrder() {
         var order = createBuy(COUNTERPARTY, 1, "90");
         assertSucceeds(order);

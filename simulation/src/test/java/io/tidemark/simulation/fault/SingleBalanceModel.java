@@ -266,9 +266,11 @@ final class SingleBalanceModel {
                     ? Reason.NONE
                     : checkClose(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
         }
-        boolean addsLoss = isMoreAggressive
-                && lotMargin
-                        > data.computeLotMargin(order.contract(), getFreezePrice(order.contract(), replace.price()));
+        long keptMargin = Math.min(
+                order.lotMargin(),
+                data.computeLotMargin(order.contract(), getFreezePrice(order.contract(), replace.price())));
+        boolean addsLoss =
+                isMoreAggressive && computeLotLoss(order.contract(), isBuy, replace.price()) > keptMargin / 2;
         boolean isReducing = extraLots == 0
                 && (extraCents == 0 || (!addsLoss && Math.abs(replace.price()) <= Math.abs(order.freezePrice())));
         return isReducing
@@ -363,10 +365,14 @@ final class SingleBalanceModel {
 
     private long computeOpeningFreeze(int contract, boolean isBuy, long price) {
         long lotMargin = data.computeLotMargin(contract, getFreezePrice(contract, price));
+        return lotMargin + Math.max(0, computeLotLoss(contract, isBuy, price) - lotMargin / 2);
+    }
+
+    private long computeLotLoss(int contract, boolean isBuy, long price) {
         long gain = price == Messages.NO_PRICE
                 ? 0
                 : (isBuy ? 1 : -1) * (calculator.getLotValue(contract) - data.computeLotValue(contract, price));
-        return lotMargin + Math.max(0, -MarginMath.roundDownToCents(gain) - lotMargin / 2);
+        return -MarginMath.roundDownToCents(gain);
     }
 
     private long computeLotFreeze(AuditedEvent event, long openLots, @Nullable Order replaced) {

@@ -1,0 +1,89 @@
+package io.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.CarriedPositions;
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Reason;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A gateway has a lower margin rate before the shard has applied it to the member of account 0. That member's $10,000 equal the
+ * requirement of its 100 long lots, so only the margin that the rate frees can fund the reserve of its close.
+ */
+class LateMarginTermsTest {
+    @Nested
+    class SecondShard extends ScriptedTest {
+        SecondShard() {
+            super(createExchange(/* otherAccountCount= */ 1, /* memberIndex= */ 1));
+        }
+
+        @Test
+        void lowerRateCancelsNoFundedCloseWhileTheLinkBetweenTheShardsIsBroken() {
+            exchange.enableSnapshotChecks();
+            var close = createClosingSell(0, 100, "90");
+            assertSucceeds(close);
+            exchange.getCluster().getNetwork().blockLink(getShardLeader(0), getShardLeader(1));
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 500)), Reason.NONE);
+            runForMs(1_000);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
+            assertThat(exchange.getFrozenFunds(1)).isEqualTo(4_000_00);
+        }
+
+        private int getShardLeader(int shard) {
+            return exchange.getCluster()
+                    .findLeader(exchange.getLayout().getShardGroup(shard))
+                    .orElseThrow()
+                    .getId();
+        }
+    }
+
+    @Nested
+    class LargeShard extends ScriptedTest {
+        LargeShard() {
+            super(createExchange(/* otherAccountCount= */ 30_000, /* memberIndex= */ 2));
+        }
+
+        @Test
+        void lowerRateCancelsNoFundedCloseBeforeThePassReachesItsMember() {
+            var close = createClosingSell(0, 100, "90");
+            assertSucceeds(close);
+
+            assertSucceeds(createCommand(new Command.SetMarginRate("P", 500)));
+
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
+            assertThat(exchange.getFrozenFunds(2)).isEqualTo(4_000_00);
+        }
+    }
+
+    /** The other accounts belong to member 0, and hold every contract. */
+    private static Exchange createExchange(int otherAccountCount, int memberIndex) {
+        int contractCount = 10;
+        ReferenceDataBuilder builder = ReferenceData.builder().addProduct("P", "0.1", "0", 1_000_000, 1_000_000);
+        for (int contract = 0; contract < contractCount; contract++) {
+            builder.addContract("X" + contract, "P", contract % 2, "10", "0.01", "100", "50", "150", "0", 1);
+        }
+        for (int member = 0; member < 3; member++) {
+            builder.addMember("M" + member, member == memberIndex ? "10000" : "100000000");
+        }
+        builder.addAccount("A", "M" + memberIndex, 0, "");
+        for (int account = 1; account <= otherAccountCount; account++) {
+            builder.addAccount("A" + account, "M0", 2, "");
+        }
+        ReferenceData referenceData = builder.build();
+        CarriedPositions.Builder positions =
+                CarriedPositions.builder(referenceData).add(0, 0, 100, 0);
+        for (int account = 1; account <= otherAccountCount; account++) {
+            for (int contract = 0; contract < contractCount; contract++) {
+                positions.add(account, contract, 0, 1);
+            }
+        }
+        return new Exchange(referenceData, positions.build());
+    }
+}
