@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
 class MarkStabilityTest {
@@ -204,6 +205,35 @@ class MarkStabilityTest {
         thinMarket.openLots("NEXT", 20, "90");
 
         thinMarket.assertMarks("99", "90", "99");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B276: an engine that missed the lead's growth measures a product's mark against a false lead",
+            withExceptions = AssertionError.class)
+    void idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead() {
+        var thinMarket = new MarkFixture(1, 0, 0);
+        TestCluster cluster = thinMarket.cluster;
+        cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        sendTrade(thinMarket, "FRONT", 5_000, "100");
+        sendTrade(thinMarket, "BACK", 20, "90");
+        thinMarket.exchange.sendCommand(createProductMark("BACK", "90"));
+        cluster.runFor(Duration.ofMillis(50));
+        sendTrade(thinMarket, "FRONT", 1, "100");
+        thinMarket.healChannels();
+        thinMarket.assertMarks("100", "100", "90");
+
+        thinMarket.openLots("FRONT", 1_000, "95");
+
+        thinMarket.assertMarks("95", "95", "90");
+    }
+
+    /** Runs for less time than an engine needs to find another unresponsive. */
+    private static void sendTrade(MarkFixture target, String contract, long quantity, String price) {
+        target.exchange.sendOrder("L", contract, Side.SELL, Effect.OPEN, quantity, price);
+        target.exchange.sendOrder("C", contract, Side.BUY, Effect.OPEN, quantity, price);
+        target.cluster.runFor(Duration.ofMillis(120));
     }
 
     @Test

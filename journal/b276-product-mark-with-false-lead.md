@@ -1,0 +1,18 @@
+# B276: a product's mark on a stale engine is measured against a false lead
+
+**Found by** a tester, a model, as a lead. A test reproduced it.
+
+**How it shows.** Two engines were cut apart while the front month grew from 1 to 5,000 lots at 100, and the back month traded 20 lots at 90. An operator marked the product through the back month, and the front month traded again
+before the link healed. When it then fell to 95, the idle month stayed at 100 and the back month rose to 95.
+
+**Cause.** The marking engine took the back month for the lead, so the start prices are off by its distance. A contract's engine revises a start price only until a trade affects the contract.
+
+**Open.** No fix was written. Another `--whole-product` mark after the link has healed measures all months again.
+
+| Option, compared on paper | Outcome |
+|---|---|
+| Revise the parts of a product's mark also after later trades | A later roll would measure them against the new lead, and erase its basis ([B221](b221-mark-of-lead-erases-basis.md)) |
+| Send a product's mark to the lead's engine | The mark waits if that engine has just stopped, which is when an operator needs it |
+| Measure against shard 0's lead | Shard 0 can be the stale group, and each engine's revision would undo it |
+
+**Test.** `MarkStabilityTest.idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead` is expected to fail.
