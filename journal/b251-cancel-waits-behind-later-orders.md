@@ -8,6 +8,6 @@
 
 **Fix.** It is attached to its order's entry, and is sent directly behind it.
 
-**Test.** `MemberClientTest.cancelOfAWaitingOrderFollowsItAheadOfLaterOrders` failed before.
+**Test.** `MemberClientTest.cancelOfAWaitingOrderFollowsItAheadOfLaterOrders` failed before. The script passes.
 
 **Cost.** An empty list for each new order.

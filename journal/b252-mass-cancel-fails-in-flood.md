@@ -6,7 +6,7 @@
 
 **Fix.** The core's queue to a gateway has twice the capacity, of which new orders may take half. A mass cancel sends only the waiting requests of its own account.
 
-**Tests.** `MemberClientTest.massCancelIsSentAlthoughOrdersHaveFilledTheQueue` and `massCancelPassesTheWaitingOrdersOfOtherAccounts` failed before.
+**Tests.** `MemberClientTest.massCancelIsSentAlthoughOrdersHaveFilledTheQueue` and `massCancelPassesTheWaitingOrdersOfOtherAccounts` failed before. The script passes.
 `fullQueueAndClosedClientReportWhetherTheRequestWasSent` expected one order to keep a cancel out. It now checks both limits.
 
 **Cost.** A mass cancel scans the backlog, and its account's orders overtake those of other accounts.

@@ -8,6 +8,6 @@
 
 **Fix.** While a leader takes no messages, it logs every channel as stalled. The shard then follows the existing rule for one that is cut off.
 
-**Test.** `ArchiveTest.shardThatTakesNoMessagesFencesNoGateway` had one fence before.
+**Test.** `ArchiveTest.shardThatTakesNoMessagesFencesNoGateway` had one fence before. The script passes.
 
 **Cost.** During the pause the shard does not fence a gateway that is really lost.

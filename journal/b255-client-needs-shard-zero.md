@@ -6,6 +6,6 @@
 
 **Fix.** If shard 0 does not respond, the directory comes from a gateway's leader, and the lists ask all gateways. A name that is still unknown gives shard 0's error, since a gateway may lag.
 
-**Tests.** `MemberClientTest.newAccountIsResolvedWhileTheShardIsStopped` and `ordersAreListedAtTheGatewaysWhileTheShardIsStopped` failed before.
+**Tests.** `MemberClientTest.newAccountIsResolvedWhileTheShardIsStopped` and `ordersAreListedAtTheGatewaysWhileTheShardIsStopped` failed before. The script passes.
 
 **Cost.** A paused shard still blocks the first use of a new name for several seconds, and each list for 3 s.

@@ -8,7 +8,7 @@
 
 **Fix.** As for other changes, a query goes first. When an engine responds, the node checks the connection and only then sends that engine its cancel. No engine waits for another.
 
-**Test.** `EngineCancelsTest.engineThatReturnsAfterTheAbandonmentGetsNoCancel`.
+**Test.** `EngineCancelsTest.engineThatReturnsAfterTheAbandonmentGetsNoCancel`. The script passes.
 
 **Cost.** An HTTP cancel-all takes one more commit of each engine. The Java client's call is unchanged.
 

@@ -211,7 +211,7 @@ public final class Node implements AutoCloseable {
                 exchange,
                 opening,
                 memory,
-                new ReplayerCache<>(memory.getReplayerCount()),
+                new ReplayerCache<>(memory.getReplayerCount(), ReplayerCache.DEFAULT_MIN_TURN),
                 inputBudget,
                 new HttpQuotas(inputBudget),
                 new ApiContext(resources.add(

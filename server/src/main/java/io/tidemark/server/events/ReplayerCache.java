@@ -1,22 +1,38 @@
 package io.tidemark.server.events;
 
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the copies of their state with which the gateways of a process regenerate events. They take turns. Thread-safe. */
 public final class ReplayerCache<T> {
+    /** A new replayer starts at a snapshot, which can take as long as many chunks. */
+    public static final Duration DEFAULT_MIN_TURN = Duration.ofSeconds(1);
+
+    private static final long RETRY_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(10);
+
     private final int maxCount;
+    private final long minTurnNs;
     private final Semaphore permits;
 
     /** Least recently used first. */
     private final Map<Object, T> idleReplayers = new LinkedHashMap<>();
 
+    /** When each owner first released the replayer that it has now. */
+    private final Map<Object, Long> turnStartTimesNs = new HashMap<>();
+
     private int busyCount;
 
-    public ReplayerCache(int maxCount) {
+    /** No replayer is evicted within {@code minTurn} of its first release. */
+    public ReplayerCache(int maxCount, Duration minTurn) {
         this.maxCount = maxCount;
+        minTurnNs = minTurn.toNanos();
         permits = new Semaphore(maxCount, /* fair= */ true);
     }
 
@@ -27,20 +43,27 @@ public final class ReplayerCache<T> {
     /** Blocks until {@code owner} may hold a replayer, and returns its previous one unless that was evicted. */
     @Nullable
     T acquireReplayer(Object owner) {
-        permits.acquireUninterruptibly();
-        synchronized (this) {
-            T replayer = idleReplayers.remove(owner);
-            if (++busyCount + idleReplayers.size() > maxCount) {
-                idleReplayers.remove(idleReplayers.keySet().iterator().next());
+        while (true) {
+            permits.acquireUninterruptibly();
+            synchronized (this) {
+                T replayer = idleReplayers.remove(owner);
+                if (busyCount + idleReplayers.size() < maxCount || tryEvictReplayer()) {
+                    busyCount++;
+                    return replayer;
+                }
             }
-            return replayer;
+            permits.release();
+            LockSupport.parkNanos(RETRY_INTERVAL_NS);
         }
     }
 
     /** Must follow each {@link #acquireReplayer}. */
     synchronized void releaseReplayer(Object owner, @Nullable T replayer) {
-        if (replayer != null) {
+        if (replayer == null) {
+            turnStartTimesNs.remove(owner);
+        } else {
             idleReplayers.put(owner, replayer);
+            turnStartTimesNs.putIfAbsent(owner, System.nanoTime());
         }
         busyCount--;
         permits.release();
@@ -48,5 +71,15 @@ public final class ReplayerCache<T> {
 
     synchronized void removeReplayer(Object owner) {
         idleReplayers.remove(owner);
+        turnStartTimesNs.remove(owner);
+    }
+
+    private boolean tryEvictReplayer() {
+        long nowNs = System.nanoTime();
+        Optional<Object> evictedOwner = idleReplayers.keySet().stream()
+                .filter(owner -> nowNs - turnStartTimesNs.getOrDefault(owner, nowNs) >= minTurnNs)
+                .findFirst();
+        evictedOwner.ifPresent(this::removeReplayer);
+        return evictedOwner.isPresent();
     }
 }

@@ -2,11 +2,12 @@ package io.tidemark.server.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class ReplayerCacheTest {
-    private final ReplayerCache<String> cache = new ReplayerCache<>(2);
+    private final ReplayerCache<String> cache = new ReplayerCache<>(2, Duration.ZERO);
 
     @Test
     void furtherOwnerEvictsTheLeastRecentlyUsedReplayer() {
@@ -34,5 +35,26 @@ class ReplayerCacheTest {
         assertThat(acquisition).isNotDone();
         cache.releaseReplayer("first", "replayer of first");
         assertThat(acquisition.get()).isNull();
+    }
+
+    @Test
+    void ownerKeepsItsReplayerBetweenTheChunksOfItsTurn() throws InterruptedException {
+        var sharedCache = new ReplayerCache<String>(1, Duration.ofDays(1));
+        sharedCache.acquireReplayer("first");
+        sharedCache.releaseReplayer("first", "copy");
+        var competitor = new Thread(() -> {
+            sharedCache.acquireReplayer("second");
+            sharedCache.releaseReplayer("second", null);
+        });
+        competitor.start();
+        while (competitor.isAlive() && competitor.getState() != Thread.State.TIMED_WAITING) {
+            Thread.onSpinWait();
+        }
+
+        assertThat(sharedCache.acquireReplayer("first")).isEqualTo("copy");
+
+        sharedCache.releaseReplayer("first", "copy");
+        sharedCache.removeReplayer("first");
+        competitor.join();
     }
 }

@@ -231,7 +231,7 @@ public final class SimulatedServers {
                         environment,
                         Long.MAX_VALUE),
                 worker,
-                new ReplayerCache<>(replayerCount),
+                new ReplayerCache<>(replayerCount, Duration.ZERO),
                 createArchiveDisk(environment.disk()));
         var authenticator = new Authenticator(NodeCredentials.generate(credentials), TokenEdits.NONE, service);
         servers.put(
