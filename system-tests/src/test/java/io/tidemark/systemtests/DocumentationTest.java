@@ -2,6 +2,7 @@ package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Release;
 import io.tidemark.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,10 +15,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DocumentationTest {
     private static final Path ROOT = Path.of("..");
     private static final Pattern RELATIVE_LINK = Pattern.compile("]\\((?![a-z]+:)([^)#\\s]*)#?([^)\\s]*)\\)");
+    private static final Pattern ARTIFACT_VERSION = Pattern.compile("tidemark-(?:client:)?(\\d+\\.\\d+\\.\\d+)");
     private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
 
     static List<Path> listPages() throws IOException {
@@ -52,6 +55,16 @@ class DocumentationTest {
     @EnumSource
     void settingIsDocumented(Setting setting) throws IOException {
         assertThat(readProse(ROOT.resolve("docs/configuration.md"))).contains("`" + setting.getKey() + "`");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"docs/install.md", "docs/client.md"})
+    void artifactsHaveTheCurrentVersion(String page) throws IOException {
+        assertThat(ARTIFACT_VERSION
+                        .matcher(Files.readString(ROOT.resolve(page)))
+                        .results())
+                .map(match -> match.group(1))
+                .containsOnly(Release.VERSION);
     }
 
     private static List<String> listAnchors(Path page) throws IOException {
