@@ -44,6 +44,9 @@ final class AccountState {
     int closeReserveEpoch;
     long claimedCloseReserve;
 
+    /** When the pending claim times out. Owned by {@link CloseReserves}. */
+    long reserveDeadlineNs;
+
     /** The margin that fills have freed, and that the shard will grant for the reserve. Owned by {@link CloseReserves}. */
     long requestedReserve;
 

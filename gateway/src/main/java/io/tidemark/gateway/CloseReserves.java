@@ -40,6 +40,9 @@ final class CloseReserves {
     /** A channel selects another route about 400 ms after a link has broken, and a review starts 500 ms after a mark. */
     private static final long MIN_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(470);
 
+    /** All groups start after an upgrade, and a shard allows a gateway as long for that. */
+    private static final long UPGRADE_CLAIM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(120);
+
     private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
@@ -445,6 +448,7 @@ final class CloseReserves {
             output.writeLong(account.claimedCloseReserve);
             output.writeInt(account.closeReserveEpoch);
             Snapshots.writeLongs(output, account.requestedReserve, account.unfundedReserve, account.revokedReserve);
+            output.writeLong(account.claimedCloseReserve > 0 ? account.reserveDeadlineNs : 0);
         });
         exits.writeSnapshot(output);
         searches.writeSnapshot(output, accounts);
@@ -460,6 +464,7 @@ final class CloseReserves {
                 account.requestedReserve = input.readLong();
                 account.unfundedReserve = input.readLong();
                 account.revokedReserve = input.readLong();
+                account.reserveDeadlineNs = input.readLong();
             }
         });
         exits.readSnapshot(input, accounts);
@@ -469,6 +474,11 @@ final class CloseReserves {
     /** Makes the reserve exact, or cancels the closes that it cannot fund. */
     void adjustReserve(AccountState account) {
         coverDeficit(account, computeDeficit(account));
+    }
+
+    /** Like {@link #adjustReserve}, for orders that have rested without the reserve under an earlier release. */
+    void adjustUpgradedReserve(AccountState account) {
+        coverDeficit(account, computeDeficit(account), UPGRADE_CLAIM_TIMEOUT_NS);
     }
 
     /** Releases exactly what the reserve does not need, and returns that amount. */
@@ -485,8 +495,15 @@ final class CloseReserves {
     }
 
     private void coverDeficit(AccountState account, long deficit) {
+        coverDeficit(account, deficit, MIN_CLAIM_TIMEOUT_NS);
+    }
+
+    /** A smaller claim keeps the deadline of the one that it replaces, so that fills cannot postpone the cancels. */
+    private void coverDeficit(AccountState account, long deficit, long minTimeoutNs) {
         applySearch(account, deficit);
-        if (account.claimedCloseReserve > 0 && deficit >= account.claimedCloseReserve) {
+        if (account.claimedCloseReserve == 0) {
+            account.reserveDeadlineNs = Math.max(holder.getParkDeadlineNs(), searches.getNowNs() + minTimeoutNs);
+        } else if (deficit >= account.claimedCloseReserve) {
             return;
         }
         abandonClaim(account);
@@ -496,8 +513,8 @@ final class CloseReserves {
         Slice funds = account.member.getFundsSlice();
         // A fill may have freed margin at the ledger, which an earlier denial does not include.
         holder.expireDenial(funds);
-        long deadlineNs = Math.max(holder.getParkDeadlineNs(), searches.getNowNs() + MIN_CLAIM_TIMEOUT_NS);
-        ClaimResult result = holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, deadlineNs);
+        ClaimResult result =
+                holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, account.reserveDeadlineNs);
         switch (result) {
             case GRANTED -> {
                 changeReserve(account, deficit);

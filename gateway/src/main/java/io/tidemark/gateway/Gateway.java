@@ -705,7 +705,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
 
     /** Each engine expires the orders that precede {@code DayClosed} in its channel. */
     private void closeDay(CloseDayDecoder message) {
-        parkedRequests.rejectMatchingRequests((account, request) -> true, Reason.EXPIRED);
+        // A gateway without its leases may get the message late, behind requests of the next day.
+        Reason reason = leases.areAllHeld() ? Reason.EXPIRED : Reason.CREDIT_UNAVAILABLE;
+        parkedRequests.rejectMatchingRequests((account, request) -> true, reason);
         fixAcceptor.onDayClosed();
         expiredPositions.removePositions();
         reserves.getExits().onDayClosed(accounts, credit::isInMarginCall);

@@ -297,25 +297,27 @@ final class OrderLifecycle {
         endOrder(order, account);
     }
 
-    /** Removes from the account's reserve the losses that the marks have since reached, because the equity has them. */
-    void lowerUnfrozenLosses(AccountState account) {
+    /** Stops counting the account's losses that the marks have since reached, because the equity has them. Returns whether any had. */
+    boolean lowerUnfrozenLosses(AccountState account) {
         if (positions.getLiveOrders().losses().isEmpty(account.index)) {
-            return;
+            return false;
         }
-        orders.streamOrders(account)
-                // An outdated mark proves nothing about a loss.
-                .filter(order -> order.reservedLossLots > 0 && engines.isResponsive(order.contract))
-                .forEach(close -> {
-                    close.unfrozenLotLoss =
-                            limitUnfrozenLoss(close, close.unfrozenLotLoss, close.price, close.lotMargin);
-                    for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
-                        if (version.kind == UnconfirmedRequest.Kind.AMENDMENT) {
-                            version.unfrozenLotLoss =
-                                    limitUnfrozenLoss(close, version.unfrozenLotLoss, version.price, version.lotMargin);
-                        }
-                    }
-                    updateUnfrozenLoss(close, account);
-                });
+        boolean hasChanged = false;
+        for (Order close : orders.streamOrders(account).toList()) {
+            // An outdated mark proves nothing about a loss.
+            if (close.reservedLossLots == 0 || !engines.isResponsive(close.contract)) {
+                continue;
+            }
+            close.unfrozenLotLoss = limitUnfrozenLoss(close, close.unfrozenLotLoss, close.price, close.lotMargin);
+            for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
+                if (version.kind == UnconfirmedRequest.Kind.AMENDMENT) {
+                    version.unfrozenLotLoss =
+                            limitUnfrozenLoss(close, version.unfrozenLotLoss, version.price, version.lotMargin);
+                }
+            }
+            hasChanged |= updateUnfrozenLoss(close, account);
+        }
+        return hasChanged;
     }
 
     /** Makes the close reserves count the unfrozen losses of the restored orders. The marks must be restored first. */

@@ -45,6 +45,9 @@ final class ReserveReviews {
     private long passTimeNs = StateMachine.NO_DEADLINE;
     private int nextAccountIndex = -1;
 
+    /** Whether the running pass is the first after an upgrade. */
+    private boolean isUpgradePass;
+
     private long nowNs;
 
     ReserveReviews(
@@ -122,11 +125,16 @@ final class ReserveReviews {
         for (int searchCount = 0; nextAccountIndex >= 0 && searchCount < MAX_SEARCHES_PER_ENTRY; ) {
             if (nextAccountIndex == allAccounts.size()) {
                 nextAccountIndex = -1;
+                isUpgradePass = false;
                 return;
             }
             AccountState account = allAccounts.get(nextAccountIndex++);
             if (account.closingLots > 0 && account.holdsBothSides() && !account.isSearchScheduled) {
-                reserves.adjustReserve(account);
+                if (isUpgradePass) {
+                    reserves.adjustUpgradedReserve(account);
+                } else {
+                    reserves.adjustReserve(account);
+                }
                 searchCount++;
             }
         }
@@ -159,6 +167,7 @@ final class ReserveReviews {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(passTimeNs);
         output.writeInt(nextAccountIndex);
+        output.writeBoolean(isUpgradePass);
         writeAccounts(output, unfundedAccounts);
         Snapshots.writeEach(output, revokedMembers, output::writeInt);
         Snapshots.writeEach(output, pendingAcks, ack -> {
@@ -174,10 +183,12 @@ final class ReserveReviews {
         if (Snapshots.getVersion(input) < 4) {
             // The reserves of release 0.3.0 may be too low.
             nextAccountIndex = 0;
+            isUpgradePass = true;
             return;
         }
         passTimeNs = input.readLong();
         nextAccountIndex = input.readInt();
+        isUpgradePass = input.readBoolean();
         unfundedAccounts = readAccounts(input);
         revokedMembers = readMembers(input);
         Snapshots.readEach(

@@ -47,6 +47,11 @@ final class Shortfalls {
         if (member == null || member.frozen <= maxFrozen) {
             return;
         }
+        for (AccountState account : member.accounts) {
+            if (account.closeReserve > 0 && lifecycle.lowerUnfrozenLosses(account)) {
+                reserves.releaseExcess(account);
+            }
+        }
         var shortfall = new ShortfallCancels(maxFrozen, epoch, orders.getNumberBound());
         if (!pacer.trySpend(member.orderCount, member.accounts.size())) {
             queued.put(memberIndex, shortfall);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
 import java.time.Duration;
@@ -56,6 +57,16 @@ class LeaseTest extends GatewayFixture {
         sendOrder(OTHER_ACCOUNT, 3, 1, 100);
 
         expectEvents("accepted 1 x1 10.00", "rejected 2 credit_unavailable", "rejected 3 credit_unavailable");
+    }
+
+    @Test
+    void lateSettlementDoesNotExpireAnOrderThatWaitsForALease() {
+        advanceTime(LEASE_DURATION.plusMillis(1));
+        sendOrder(ACCOUNT, 1, 1, 100);
+
+        sendFromShard(new CloseDayEncoder(), close -> close.tradingDay(1));
+
+        expectEvents("rejected 1 credit_unavailable");
     }
 
     @Test

@@ -135,6 +135,22 @@ class CloseFundingTest {
         }
 
         @Test
+        void fillsDoNotPostponeTheCancelOfAnUnfundedClose() {
+            exchange.enableSnapshotChecks();
+            var close = createClose(X1, Side.SELL, 45, "150");
+            assertSucceeds(close);
+            exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+            exchange.sendRequest(createMark("140"));
+
+            for (int fill = 0; fill < 5; fill++) {
+                runForMs(220);
+                assertResponse(createCounterOrder(X1, Side.BUY, 1, "150"), Reason.NONE);
+            }
+
+            assertThat(describeEvents(close)).endsWith("cancelled 42 credit_unavailable");
+        }
+
+        @Test
         void revocationOfAnExemptionEndsTheUnfundedClosesBeforeItCompletes() {
             var fundedClose = createClose(X1, Side.SELL, 40, "110");
             var exemptClose = createClose(X1, Side.SELL, 500, "110");
@@ -630,6 +646,19 @@ class CloseFundingTest {
     class PartlyOffsetMonths extends HedgedAccountTest {
         PartlyOffsetMonths() {
             super(positions -> positions.add(0, X1, 100, 0).add(0, X2, 0, 50));
+        }
+
+        @Test
+        void lossThatTheMarkHasReachedGraduallyCausesNoShortfall() {
+            var close = createClose(X1, Side.SELL, 50, "90");
+            assertSucceeds(createDeposit("10500"), close, new SimulatedRequest.SetMark(X2, Prices.parse("100")));
+
+            for (int mark = 98; mark >= 88; mark -= 2) {
+                assertSucceeds(createMark(String.valueOf(mark)));
+                runForMs(1_500);
+            }
+
+            assertThat(describeEvents(close)).containsExactly("accepted 50");
         }
 
         @Test

@@ -12,13 +12,16 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.wire.CreditRequestEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
 import io.tidemark.upgrade.PreviousReleases;
@@ -29,6 +32,10 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -44,6 +51,7 @@ class UpgradedOrderTest {
     private static final int Y = 1;
 
     private final Exchange exchange = createExchange();
+    private final Set<Integer> sentTemplateIds = new HashSet<>();
     private StateMachine previousGateway;
     private long lastRequestId;
 
@@ -94,6 +102,27 @@ class UpgradedOrderTest {
         assertThat(upgradeGateway().hasReservedOpeningLots(0)).isTrue();
     }
 
+    @Test
+    void reserveOfAnUpgradedOrderWaitsForTheStartOfItsShard() throws IOException {
+        sendSell(previousGateway, Y, Effect.OPEN, "100");
+        Gateway gateway = upgradeGateway();
+
+        runEntries(gateway, 1, 110);
+        assertThat(sentTemplateIds)
+                .contains(CreditRequestEncoder.TEMPLATE_ID)
+                .doesNotContain(RemoveOrderEncoder.TEMPLATE_ID);
+
+        runEntries(gateway, 111, 130);
+        assertThat(sentTemplateIds).contains(RemoveOrderEncoder.TEMPLATE_ID);
+    }
+
+    private static void runEntries(Gateway gateway, int firstSecond, int lastSecond) {
+        for (int second = firstSecond; second <= lastSecond; second++) {
+            gateway.beginEntry(TimeUnit.SECONDS.toNanos(second), 0);
+            gateway.endEntry();
+        }
+    }
+
     private void assertReserveOfSecondClose(String expectedReserve) throws IOException {
         Gateway gateway = upgradeGateway();
 
@@ -113,7 +142,17 @@ class UpgradedOrderTest {
                 exchange,
                 new OpeningAllocation(exchange, LAYOUT, policy),
                 policy,
-                new ChannelState(LAYOUT.getGroupCount()),
+                new Outbox() {
+                    @Override
+                    public void send(int group, DirectBuffer buffer, int offset, int length) {
+                        sentTemplateIds.add(Messages.getTemplateId(buffer, offset));
+                    }
+
+                    @Override
+                    public boolean isResponsive(int group) {
+                        return true;
+                    }
+                },
                 (position, member, buffer, offset, length) -> {});
         gateway.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
         return gateway;
@@ -155,7 +194,7 @@ class UpgradedOrderTest {
                 .addContract("Y", "Q", 0, "10", "0.01", "100", "50", "150", "0", 1)
                 .addContract("Z", "R", 0, "1000", "0.01", "100", "50", "150", "0", 1)
                 .addSpread("Q", 1, "R", 1, "0.5")
-                .addMember("M0", "10000000")
+                .addMember("M0", "520000")
                 .addAccount("A0", "M0", 0, "")
                 .build();
         return new Exchange(
