@@ -13,4 +13,4 @@ A mark of a lead that has not traded as the lead yet decides its basis like a tr
 
 **Tests.** `MarkStabilityTest.fallOfAMarkedLeadWithABasisRaisesNoMark`, which was expected to fail, `contractListedDuringAMarkOfALeadWithABasisKeepsItsMark`, and `BasisPropertyTest`. The script passes.
 
-**Cost.** An operator cannot remove the lead's basis before the settlement. Marks of the other months set their distances from it.
+**Cost.** An operator cannot remove the lead's basis before the settlement. Marks of the other months set their distances from it, which at first caused [B331](b331-marked-months-ignore-lead.md).

@@ -384,6 +384,7 @@
     <field name="commandStamp" id="7" type="int64" sinceVersion="4" description="Orders the anchors of a contract. That of its CommandMark, or else the stamp"/>
     <field name="impliedPrice" id="8" type="int64" sinceVersion="4" description="By the lead's mark, at the time of an operator's mark. Otherwise the price"/>
     <field name="revision" id="9" type="int32" sinceVersion="4" description="Counts the computations of impliedPrice. It is 0 unless an operator set the mark"/>
+    <field name="basis" id="10" type="int64" sinceVersion="4" description="The part of the distance between price and impliedPrice that is the lead's basis"/>
   </sbe:message>
 
   <!-- Shard 0 to engine: the mark of one contract by an operator's command. -->

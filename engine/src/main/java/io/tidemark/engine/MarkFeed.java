@@ -146,14 +146,21 @@ final class MarkFeed {
         for (int group : subscribers) {
             if (!outbox.isResponsive(group)) {
                 skippedGroups.set(group);
-                if (layout.getRole(group) == Role.LEDGER) {
-                    skippedRanges.startRanges(group);
-                }
             } else if (!skippedGroups.get(group)) {
                 sendEvents(group, /* includesSent= */ false, /* isProbeResponse= */ false);
             }
         }
         unsentProducts.clear();
+    }
+
+    /** Starts the ranges of each unresponsive shard. It may lack this engine's fills, which preceded the marks that it sees meanwhile. */
+    void skipUnresponsiveShards() {
+        for (int group : subscribers) {
+            if (layout.getRole(group) == Role.LEDGER && !outbox.isResponsive(group)) {
+                skippedGroups.set(group);
+                skippedRanges.startRanges(group);
+            }
+        }
     }
 
     void resumeSkippedGroups() {

@@ -81,6 +81,7 @@ final class MarkPublisher {
     private long wallTimeUs;
     private boolean hasOperatorMark;
     private boolean hasLargeMove;
+    private boolean hasRemoteEvent;
 
     /** The products in which the lead's mark may have changed since an anchor of this engine's contracts was measured against it. */
     private final BitSet unrevisedProducts = new BitSet();
@@ -202,6 +203,7 @@ final class MarkPublisher {
         long stamp = calculator.decodeTradeStamp(buffer, offset);
         reviseAnchors(stamp);
         int product = calculator.addTrade(buffer, offset);
+        hasRemoteEvent = true;
         changedProducts.set(product);
         for (int contract : events.getContracts(product)) {
             if (stamp > 0 && stamp <= events.getAnchor(contract).stamp() && feed.isOwnContract(contract)) {
@@ -220,6 +222,7 @@ final class MarkPublisher {
         int product = events.getProduct(contract);
         changedProducts.set(product);
         unrevisedProducts.set(product);
+        hasRemoteEvent = true;
         hasOperatorMark |= feed.isOwnContract(contract);
         // A listing copies a pending mark with the stamp of its command.
         long firstPartStamp = anchor.revision() == 0 && anchor.stamp() == anchor.commandStamp()
@@ -348,6 +351,8 @@ final class MarkPublisher {
         boolean isDue = !changedProducts.isEmpty() && (hasOperatorMark || nowNs >= nextPublicationNs);
         if (isDue || hasLargeMove) {
             feed.sendUnsentEvents();
+        }
+        if (isDue || hasLargeMove || hasRemoteEvent) {
             recordSkippedMarks();
         }
         feed.resumeSkippedGroups();
@@ -360,6 +365,7 @@ final class MarkPublisher {
         sync.endEntry(nowNs, probeResponder);
         hasOperatorMark = false;
         hasLargeMove = false;
+        hasRemoteEvent = false;
     }
 
     long getNextDeadlineNs() {
@@ -407,6 +413,7 @@ final class MarkPublisher {
 
     /** A skipped shard also misses what this engine's trades do to the contracts of other engines. */
     private void recordSkippedMarks() {
+        feed.skipUnresponsiveShards();
         if (feed.skippedRanges.isEmpty()) {
             return;
         }

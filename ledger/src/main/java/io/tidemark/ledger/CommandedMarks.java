@@ -88,14 +88,14 @@ final class CommandedMarks implements MarkSource {
     private Anchor selectAnchor(int lead) {
         Anchor pending = findPendingAnchor(lead);
         if (pending != null) {
-            return pending.withImpliedPrice(pending.price() - marks.getBasis(lead));
+            return pending.withImpliedPrice(pending.price() - marks.getBasis(lead), marks.getBasis(lead));
         }
         Anchor anchor = events.getAnchor(lead);
         if (anchor.impliedPrice() == anchor.price() && !marks.hasOwnMark(lead)) {
             return anchor;
         }
         return createAnchor(tradingDay.getAsInt() - 1, getNextCommandStamp(lead), marks.getPrice(lead))
-                .withImpliedPrice(marks.computeLeadAverage(lead));
+                .withImpliedPrice(marks.computeLeadAverage(lead), marks.getBasis(lead));
     }
 
     private @Nullable Anchor findPendingAnchor(int contract) {

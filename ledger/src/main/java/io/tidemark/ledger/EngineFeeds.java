@@ -103,10 +103,15 @@ final class EngineFeeds {
     }
 
     /** A revision of a known mark confirms no gains again. */
-    void onAnchor(MarkAnchorDecoder message) {
+    void onAnchor(int sourceGroup, MarkAnchorDecoder message) {
         int contract = message.contract();
         Anchor anchor = Anchor.fromMessage(message);
         if (!anchor.isSameMark(marks.getEvents().getAnchor(contract))) {
+            if (anchor.isNewerThan(marks.getEvents().getAnchor(contract))
+                    && feedMonitor.isStale(shard.layout.getIndexInRole(sourceGroup))) {
+                // Later fills of other engines may have arrived already.
+                marks.addMissedRange(contract, anchor.price(), anchor.price(), /* isSkipped= */ true);
+            }
             corrector.onAnchor(contract, anchor, message.wallTimeUs());
         } else if (marks.getEvents().setAnchor(contract, anchor)) {
             tradedProducts.set(marks.getProduct(contract));

@@ -254,7 +254,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         switch (Messages.getTemplateId(buffer, offset)) {
             case MarkAnchorDecoder.TEMPLATE_ID -> {
                 if (shard.layout.getRole(sourceGroup) == Role.ENGINE) {
-                    feeds.onAnchor(Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset));
+                    feeds.onAnchor(sourceGroup, Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset));
                 } else {
                     receiver.onMessage(buffer, offset);
                 }

@@ -148,6 +148,87 @@ class MarkStabilityTest {
         market.assertMarks("100", "108", "100", "108");
     }
 
+    @ParameterizedTest
+    @CsvSource({"FRONT,110,NEXT,118", "NEXT,118,FRONT,110"})
+    void marksOfBothMonthsKeepABasisInEitherOrder(String first, String firstPrice, String second, String secondPrice) {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.closeLots("NEXT", 500, "108");
+        market.completeCommand(createMark(first, firstPrice));
+        market.completeCommand(createMark(second, secondPrice));
+
+        market.openLots("NEXT", 3_000, "118");
+
+        market.assertMarks("110", "118", "110");
+    }
+
+    @Test
+    void laterMarkThatAgreesWithTheLeadShowsABasis() {
+        market.completeCommand(createMark("FRONT", "100"));
+        market.completeCommand(createMark("NEXT", "108"));
+        market.completeCommand(createMark("BACK", "100"));
+
+        market.openLots("NEXT", 1_000, "108");
+
+        market.assertMarks("100", "108", "100");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B330: a mark of the next month that follows all other marks and trades shows no basis",
+            withExceptions = AssertionError.class)
+    void markOfTheLeadAndThenOfTheNextMonthShowsABasis() {
+        market.completeCommand(createMark("FRONT", "100"));
+        market.completeCommand(createMark("NEXT", "108"));
+
+        market.openLots("NEXT", 1_000, "108");
+
+        market.assertMarks("100", "108", "100");
+    }
+
+    @Test
+    void repeatedMarkOfTheNextMonthKeepsABasis() {
+        market.completeCommand(createMark("NEXT", "108"));
+        market.openLots("FRONT", 500, "100");
+        market.completeCommand(createMark("NEXT", "108"));
+
+        market.openLots("NEXT", 1_000, "108");
+
+        market.assertMarks("100", "108", "100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"NEXT,FRONT,BACK", "FRONT,BACK,NEXT"})
+    void monthsThatAreMarkedOrListedAtTheLeadsPriceFollowItDespiteItsBasis(String first, String second, String third) {
+        market.openLots("FRONT", 500, "107");
+        market.closeLots("NEXT", 500, "100");
+        market.openLots("FRONT", 500, "107");
+        market.openLots("NEXT", 2_000, "100");
+        market.assertMarks("107", "100", "107");
+        Stream.of(first, second, third).forEach(contract -> market.completeCommand(createMark(contract, "100")));
+        market.completeCommand(createListing("NEW", 1));
+
+        market.openLots("NEXT", 1_000, "93");
+        market.assertMarks("93", "93", "93", "93");
+
+        market.completeCommand(createProductMark("BACK", "95"));
+        market.openLots("NEXT", 1_000, "90");
+        market.assertMarks("90", "90", "90", "90");
+        market.openLots("NEXT", 1_000, "104");
+        market.assertMarks("104", "104", "104", "104");
+    }
+
+    @Test
+    void tradeBeforeAMoveOfTheLeadMakesNoBasisOfItsReversal() {
+        market.openLots("NEXT", 1, "100");
+        market.openLots("FRONT", 1_000, "107");
+        market.closeLots("NEXT", 1_000, "100");
+
+        market.openLots("NEXT", 3_000, "100");
+
+        market.assertMarks("100", "100", "100");
+    }
+
     @Test
     void basisTakesNoMarkBeyondTheLimit() {
         market.closeLots("NEXT", 500, "95");

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
 class UnconfirmedGainsTest {
@@ -387,6 +388,59 @@ class UnconfirmedGainsTest {
         LedgerFunds funds = market.exchange.getFunds("M");
         assertThat(funds.recordedEquity() - funds.withdrawableEquity())
                 .isBetween(Money.parse("200"), Money.parse("1600"));
+    }
+
+    @Test
+    void fallAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed() {
+        reverseFallAfterAnUnreportedFill(Duration.ofSeconds(2));
+
+        assertWithheld("1200");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B333: an engine records no range before it finds the shard unresponsive",
+            withExceptions = AssertionError.class)
+    void fallRightAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed() {
+        reverseFallAfterAnUnreportedFill(Duration.ZERO);
+
+        assertWithheld("1200");
+    }
+
+    @Test
+    void markFromAStaleFeedConfirmsNoLaterCloseOnAnotherEngine() {
+        closeAfterAnUnreportedMark(Duration.ofSeconds(3));
+
+        assertWithheld("100");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B334: a mark that is delayed by less than 2 s confirms a later fill on another engine",
+            withExceptions = AssertionError.class)
+    void brieflyDelayedMarkConfirmsNoLaterCloseOnAnotherEngine() {
+        closeAfterAnUnreportedMark(Duration.ofMillis(100));
+
+        assertWithheld("100");
+    }
+
+    private void reverseFallAfterAnUnreportedFill(Duration delay) {
+        GroupLayout layout = market.cluster.layout;
+        market.openLots("FRONT", 1_000, "100");
+        layout.listGroups(Role.LEDGER).forEach(group -> market.cluster.cutChannel(layout.getEngineGroup(1), group));
+        sendTrade("M", "L", "BACK", 10, "100");
+        market.cluster.runFor(delay);
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendTrade("C", "L", "FRONT", 1_000, "100");
+        market.healChannels();
+    }
+
+    private void closeAfterAnUnreportedMark(Duration delay) {
+        cutFeeds();
+        market.exchange.sendCommand(MarkFixture.createProductMark("FRONT", "90"));
+        market.cluster.runFor(delay);
+        sendClose("BACK", "100");
+        market.healChannels();
     }
 
     private void sendClose(String contract, String price) {

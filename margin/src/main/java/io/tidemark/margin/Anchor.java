@@ -14,13 +14,21 @@ import java.io.IOException;
  * @param commandStamp orders it among anchors. Shard 0 assigns it to a command, which can reach its engine after a later one has reached
  *     another. Otherwise it is {@code stamp}
  * @param impliedPrice what the lead average of the lead implied for the contract when an operator set {@code price}. Otherwise it is {@code price}
+ * @param basis the part of the distance between {@code price} and {@code impliedPrice} that is the basis of the lead
  * @param revision counts the computations of {@code impliedPrice}. It is 0 unless an operator set {@code price}
  */
 public record Anchor(
-        int closedDay, long stamp, long commandStamp, long price, long openInterest, long impliedPrice, int revision) {
+        int closedDay,
+        long stamp,
+        long commandStamp,
+        long price,
+        long openInterest,
+        long impliedPrice,
+        long basis,
+        int revision) {
     /** Creates an anchor that keeps no distance from the lead. */
     public Anchor(int closedDay, long stamp, long commandStamp, long price, long openInterest) {
-        this(closedDay, stamp, commandStamp, price, openInterest, price, /* revision= */ 0);
+        this(closedDay, stamp, commandStamp, price, openInterest, price, /* basis= */ 0, /* revision= */ 0);
     }
 
     /** An engine of an earlier release sent only the first fields. */
@@ -35,6 +43,7 @@ public record Anchor(
                         message.price(),
                         openInterest,
                         message.impliedPrice(),
+                        message.basis(),
                         message.revision());
     }
 
@@ -47,6 +56,7 @@ public record Anchor(
                 .openInterest(openInterest)
                 .commandStamp(commandStamp)
                 .impliedPrice(impliedPrice)
+                .basis(basis)
                 .revision(revision);
     }
 
@@ -78,22 +88,23 @@ public record Anchor(
     }
 
     public Anchor withStamp(long newStamp) {
-        return new Anchor(closedDay, newStamp, commandStamp, price, openInterest, impliedPrice, revision);
+        return new Anchor(closedDay, newStamp, commandStamp, price, openInterest, impliedPrice, basis, revision);
     }
 
-    public Anchor withImpliedPrice(long newImpliedPrice) {
-        return new Anchor(closedDay, stamp, commandStamp, price, openInterest, newImpliedPrice, revision + 1);
+    public Anchor withImpliedPrice(long newImpliedPrice, long newBasis) {
+        return new Anchor(closedDay, stamp, commandStamp, price, openInterest, newImpliedPrice, newBasis, revision + 1);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(closedDay);
-        Snapshots.writeLongs(output, stamp, commandStamp, price, openInterest, impliedPrice);
+        Snapshots.writeLongs(output, stamp, commandStamp, price, openInterest, impliedPrice, basis);
         output.writeInt(revision);
     }
 
     static Anchor readSnapshot(DataInput input) throws IOException {
         return new Anchor(
                 input.readInt(),
+                input.readLong(),
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),

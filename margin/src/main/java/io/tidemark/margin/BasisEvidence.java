@@ -10,9 +10,12 @@ import static io.tidemark.margin.TradeWindow.FULL_SHARE;
  *
  * <p>The contract's own price may have anticipated a move of the whole product. So each trade of its <em>reference contract</em> is one sample
  * of the distance, as far as the contract's prices before and after that trade both show it. The contract's engine records the samples at the
- * contract's next trade, and only later samples displace them.
+ * contract's next trade or operator's mark, and only later samples displace them.
  */
 final class BasisEvidence {
+    /** The {@code markStamp} of a trade. */
+    static final long NO_MARK = Long.MAX_VALUE;
+
     private final MarkEvents events;
     private final MarkTerms terms;
     private final WeightedValues distances = new WeightedValues(2 * MarkEvents.MAX_BASE_LOTS + 1);
@@ -23,8 +26,11 @@ final class BasisEvidence {
         this.terms = terms;
     }
 
-    /** Adds a sample for each new trade or operator's mark of the reference contract. The contract is about to trade at {@code price}. */
-    void recordSamples(int contract, long price) {
+    /**
+     * Adds a sample for each new trade or operator's mark of the reference contract. The contract is about to trade at {@code price}, or to
+     * get an operator's mark with {@code markStamp}.
+     */
+    void recordSamples(int contract, long price, long markStamp) {
         int reference = findReferenceContract(contract);
         if (reference == NO_CONTRACT) {
             return;
@@ -33,10 +39,16 @@ final class BasisEvidence {
         int day = events.getAnchor(contract).closedDay();
         int latest = samples.getTradeCount() - 1;
         long firstStamp = samples.isAtOrAfter(latest, day, 0) ? samples.getStamp(latest) + 1 : 0;
-        Anchor anchor = events.getAnchor(reference);
-        if (anchor.revision() > 0 && anchor.closedDay() == day && anchor.stamp() >= firstStamp) {
-            long referencePrice = anchor.price() - events.getBasis(reference);
-            addSample(contract, price, reference, anchor.stamp(), referencePrice, MEDIAN_SHARE);
+        for (int other : events.getContracts(events.getProduct(contract))) {
+            Anchor anchor = events.getAnchor(other);
+            if (anchor.revision() > 0
+                    && anchor.closedDay() == day
+                    && anchor.stamp() >= firstStamp
+                    && anchor.stamp() < markStamp
+                    && (other == reference || isLaterAgreeingMark(other, contract))) {
+                long referencePrice = anchor.price() - events.getBasis(other);
+                addSample(contract, price, other, anchor.stamp(), referencePrice, MEDIAN_SHARE, markStamp != NO_MARK);
+            }
         }
         TradeWindow window = events.getWindow(reference);
         long missingShare = MEDIAN_SHARE;
@@ -47,7 +59,14 @@ final class BasisEvidence {
                     MEDIAN_SHARE,
                     -Math.floorDiv(-window.getQuantity(index) * FULL_SHARE, events.getBaseLots(reference)));
             long referencePrice = window.getPrice(index) - window.getBasis(index);
-            addSample(contract, price, reference, window.getStamp(index), referencePrice, share);
+            addSample(
+                    contract,
+                    price,
+                    reference,
+                    window.getStamp(index),
+                    referencePrice,
+                    share,
+                    /* areBothMarked= */ false);
             missingShare -= share;
         }
     }
@@ -92,7 +111,23 @@ final class BasisEvidence {
         return largest;
     }
 
-    private void addSample(int contract, long price, int reference, long stamp, long referencePrice, long share) {
+    /** Returns whether the anchor of {@code other} agrees with the lead, and follows an operator's mark of {@code contract}. */
+    private boolean isLaterAgreeingMark(int other, int contract) {
+        Anchor anchor = events.getAnchor(other);
+        return events.getAnchor(contract).revision() > 0
+                && anchor.stamp() > events.getAnchor(contract).stamp()
+                && anchor.getDistance() == events.getBasis(other);
+    }
+
+    /** With {@code areBothMarked}, an operator has moved both contracts, so the earlier price has anticipated nothing. */
+    private void addSample(
+            int contract,
+            long price,
+            int reference,
+            long stamp,
+            long referencePrice,
+            long share,
+            boolean areBothMarked) {
         Anchor anchor = events.getAnchor(contract);
         TradeWindow window = events.getWindow(contract);
         if (window.isFull() && window.isAtOrAfter(0, anchor.closedDay(), stamp)) {
@@ -109,9 +144,15 @@ final class BasisEvidence {
         long distanceBefore;
         if (anchor.stamp() <= stamp && !events.isAfterAnchor(window, before, contract)) {
             distanceBefore = anchor.getDistance();
+        } else if (window.isAtOrAfter(before, anchor.closedDay(), 0)) {
+            long distanceAtTrade = window.getLimitVersion(before) == TradeWindow.NOT_LEAD
+                    ? window.getPrice(before) - window.getImpliedPrice(before)
+                    : window.getBasis(before);
+            distanceBefore = areBothMarked
+                    ? distanceAtTrade
+                    : selectMedian(basis, distanceAtTrade, window.getPrice(before) - impliedPrice);
         } else {
-            distanceBefore =
-                    window.isAtOrAfter(before, anchor.closedDay(), 0) ? window.getPrice(before) - impliedPrice : basis;
+            distanceBefore = basis;
         }
         long priceAfter = before + 1 < window.getTradeCount() ? window.getPrice(before + 1) : price;
         sample.closedDay = anchor.closedDay();

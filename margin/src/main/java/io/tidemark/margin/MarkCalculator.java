@@ -1,5 +1,6 @@
 package io.tidemark.margin;
 
+import static io.tidemark.margin.BasisEvidence.NO_MARK;
 import static io.tidemark.margin.MarkEvents.NO_CONTRACT;
 import static io.tidemark.margin.TradeWindow.FULL_SHARE;
 import static io.tidemark.margin.TradeWindow.NOT_LEAD;
@@ -90,9 +91,9 @@ public final class MarkCalculator {
         trade.limitVersion = isLead ? terms.getLimitVersion(events.getProduct(contract)) : NOT_LEAD;
         trade.impliedPrice = isLead ? 0 : computeLeadAverage(contract);
         if (!isLead) {
-            basisEvidence.recordSamples(contract, price);
+            basisEvidence.recordSamples(contract, price, NO_MARK);
         }
-        trade.basis = isLead ? computeLeadBasis(contract, price) : events.getBasis(contract);
+        trade.basis = isLead ? computeLeadBasis(contract, price, NO_MARK) : events.getBasis(contract);
         events.recordTrade(trade);
     }
 
@@ -108,7 +109,10 @@ public final class MarkCalculator {
 
     /** Sets an operator's mark that happens now. {@code anchor} lacks its implied price. */
     public void recordOperatorMark(int contract, Anchor anchor) {
-        events.setAnchor(contract, anchor.withImpliedPrice(computeAnchorImpliedPrice(contract, anchor)));
+        if (events.getLead(contract) != contract) {
+            basisEvidence.recordSamples(contract, anchor.price(), anchor.stamp());
+        }
+        events.setAnchor(contract, measureAnchor(contract, anchor));
     }
 
     /** Returns whether the contract's anchor is an operator's mark, and no trade has affected the contract since. */
@@ -127,9 +131,9 @@ public final class MarkCalculator {
             return false;
         }
         Anchor anchor = events.getAnchor(contract);
-        long impliedPrice = computeAnchorImpliedPrice(contract, anchor);
-        return impliedPrice != anchor.impliedPrice()
-                && events.setAnchor(contract, anchor.withImpliedPrice(impliedPrice));
+        Anchor revised = measureAnchor(contract, anchor);
+        return (revised.impliedPrice() != anchor.impliedPrice() || revised.basis() != anchor.basis())
+                && events.setAnchor(contract, revised);
     }
 
     /** A median over twice the minimum volume ignores any prices of less than the minimum volume. */
@@ -221,13 +225,15 @@ public final class MarkCalculator {
         return share >= FULL_SHARE;
     }
 
-    private long computeAnchorImpliedPrice(int contract, Anchor anchor) {
+    /** Returns the next revision of {@code anchor}. A contract that is marked at the lead's own price shares its basis, and so follows it. */
+    private Anchor measureAnchor(int contract, Anchor anchor) {
         int lead = events.getLead(contract);
         if (terms.isExpired(lead) || events.getAnchor(lead).closedDay() != anchor.closedDay()) {
-            return anchor.price();
+            return anchor.withImpliedPrice(anchor.price(), /* newBasis= */ 0);
         }
         if (lead == contract) {
-            return anchor.price() - computeLeadBasis(contract, anchor.price());
+            long basis = computeLeadBasis(contract, anchor.price(), anchor.stamp());
+            return anchor.withImpliedPrice(anchor.price() - basis, basis);
         }
         long leadPrice = computeLeadAverage(lead);
         TradeWindow leadWindow = events.getLeadWindow(contract);
@@ -235,27 +241,34 @@ public final class MarkCalculator {
             // This part of a product's mark has waited for its listing. The lead's part shows the price before those
             // trades.
             if (events.getAnchor(lead).commandStamp() != anchor.commandStamp()) {
-                return anchor.price();
+                return anchor.withImpliedPrice(anchor.price(), /* newBasis= */ 0);
             }
             leadPrice = events.getAnchor(lead).impliedPrice();
         }
+        long impliedPrice = convertToTick(contract, lead, leadPrice, anchor.price());
+        long priceWithBasis = convertToTick(contract, lead, leadPrice + events.getBasis(lead), anchor.price());
+        return anchor.withImpliedPrice(
+                impliedPrice, selectMedian(impliedPrice, priceWithBasis, anchor.price()) - impliedPrice);
+    }
+
+    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice) {
         Contract target = terms.getWidestTerms(contract);
         return target.roundToward(
-                convertPrice(target, terms.getWidestTerms(lead), leadPrice, anchor.price()), anchor.price());
+                convertPrice(target, terms.getWidestTerms(lead), leadPrice, anchorPrice), anchorPrice);
     }
 
     /**
      * Returns the basis of the lead for a trade or an operator's mark at {@code price}. It changes only when the contract takes the lead, as
      * far as both its mark and the {@link BasisEvidence} show.
      */
-    private long computeLeadBasis(int contract, long price) {
+    private long computeLeadBasis(int contract, long price, long markStamp) {
         long basis = events.getBasis(contract);
         TradeWindow leadWindow = events.getLeadWindow(contract);
         if (hasTradeAfterAnchor(leadWindow, contract)
                 && leadWindow.getContract(leadWindow.getTradeCount() - 1) == contract) {
             return basis;
         }
-        basisEvidence.recordSamples(contract, price);
+        basisEvidence.recordSamples(contract, price, markStamp);
         long markDistance = basis + computeMark(contract) - averageLeadTrades(contract, basis);
         Contract widest = terms.getWidestTerms(contract);
         long range = widest.upperLimit() - widest.lowerLimit();
@@ -332,7 +345,7 @@ public final class MarkCalculator {
         return selectMedian(price, targetPrice, price + move);
     }
 
-    static long selectMedian(long first, long second, long third) {
+    public static long selectMedian(long first, long second, long third) {
         return Math.max(Math.min(first, second), Math.min(Math.max(first, second), third));
     }
 }

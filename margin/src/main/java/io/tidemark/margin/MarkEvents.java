@@ -235,16 +235,17 @@ public final class MarkEvents {
 
     /**
      * Returns the basis of the contract's latest trade of the day. An anchor that followed it, or had not reached its engine, keeps as much of
-     * the basis as the anchor's own distance shows.
+     * the basis as the anchor's own distance shows, and at least its own.
      */
     long getBasis(int contract) {
         ContractEvents own = contractEvents[contract];
         Anchor anchor = anchors[contract];
         int latest = own.window.getTradeCount() - 1;
         long basis = own.window.isAtOrAfter(latest, anchor.closedDay(), 0) ? own.window.getBasis(latest) : 0;
-        return own.basisAnchorStamp == anchor.stamp() && isAfterAnchor(own.window, latest, contract)
+        // A LeadTrade has no basis, and names no anchor.
+        return (basis == 0 || own.basisAnchorStamp == anchor.stamp()) && isAfterAnchor(own.window, latest, contract)
                 ? basis
-                : MarkCalculator.selectMedian(0, basis, anchor.getDistance());
+                : MarkCalculator.selectMedian(anchor.basis(), basis, anchor.getDistance());
     }
 
     /** Like {@link #addTrade}, at the contract's engine. From its first trade on, no anchor sets the contract's open interest. */

@@ -111,12 +111,21 @@ final class MarkReplay {
                     before + 1 < ownTrades.size() ? ownTrades.get(before + 1).price() : price;
             BigDecimal distance = selectMedian(
                     getBasis(contract),
-                    before < 0 ? ZERO : ownTrades.get(before).price().subtract(impliedPrice),
+                    before < 0 ? ZERO : computeDistanceBefore(ownTrades.get(before), impliedPrice),
                     priceAfter.subtract(impliedPrice));
             long share = (trade.lots() * FULL_SHARE + lots - 1) / lots;
             samples.add(insertionIndex, new Sample(trade.number(), distance, share));
             missingShare -= share;
         }
+    }
+
+    /** Returns the distance that {@code trade} shows both from the lead average of its time and from {@code impliedPrice}. */
+    private BigDecimal computeDistanceBefore(Trade trade, BigDecimal impliedPrice) {
+        BigDecimal distanceAtTrade = trade.isLead()
+                ? trade.basis()
+                : trade.price().subtract(getAverage(trade.contract(), trade.leadTradeCount(), ZERO));
+        return selectMedian(
+                getBasis(trade.contract()), distanceAtTrade, trade.price().subtract(impliedPrice));
     }
 
     private BigDecimal computeNewBasis(Contract contract) {

@@ -3,6 +3,7 @@ package io.tidemark.ledger.command;
 import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
+import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
@@ -73,13 +74,17 @@ final class MarkPlanner {
                     Contract leadTerms = referenceData.getContract(lead.contract());
                     LongUnaryOperator conversion = price ->
                             listed.moveMark(listed.settlementPrice(), leadTerms, leadTerms.settlementPrice(), price);
+                    long price = conversion.applyAsLong(source.price());
+                    long impliedPrice = conversion.applyAsLong(source.impliedPrice());
+                    long priceWithBasis = conversion.applyAsLong(source.impliedPrice() + source.basis());
                     var anchor = new Anchor(
                             source.closedDay(),
                             source.stamp(),
                             source.commandStamp(),
-                            conversion.applyAsLong(source.price()),
+                            price,
                             /* openInterest= */ 0,
-                            conversion.applyAsLong(source.impliedPrice()),
+                            impliedPrice,
+                            MarkCalculator.selectMedian(impliedPrice, priceWithBasis, price) - impliedPrice,
                             /* revision= */ 0);
                     messages.add(Messages.encode(
                             new MarkAnchorEncoder(),

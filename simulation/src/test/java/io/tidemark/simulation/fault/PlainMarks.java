@@ -34,6 +34,8 @@ final class PlainMarks {
             long impliedPrice,
             long basis) {}
 
+    private static final long NO_MARK = Long.MAX_VALUE;
+
     private record Sample(long number, long distance, long share) {}
 
     private final ReferenceData data;
@@ -46,6 +48,7 @@ final class PlainMarks {
 
     private final long[] anchors;
     private final long[] anchorImpliedPrices;
+    private final long[] anchorBases;
     private final long[] anchorNumbers;
     private final long[] openInterests;
     private final long[] publishedInterests;
@@ -57,6 +60,7 @@ final class PlainMarks {
                 .mapToLong(Contract::settlementPrice)
                 .toArray();
         anchorImpliedPrices = anchors.clone();
+        anchorBases = new long[anchors.length];
         anchorNumbers = new long[anchors.length];
         openInterests = exchange.computeOpenInterests();
         publishedInterests = openInterests.clone();
@@ -67,25 +71,38 @@ final class PlainMarks {
 
     void setAnchor(int contract, long price) {
         publishedInterests[contract] = openInterests[contract];
-        anchorImpliedPrices[contract] = computeStartPrice(contract, price);
+        long number = ++eventCount;
+        if (findLead(contract) != contract) {
+            recordSamples(contract, price, number);
+        }
+        measureAnchor(contract, price, number);
         anchors[contract] = price;
-        anchorNumbers[contract] = ++eventCount;
+        anchorNumbers[contract] = number;
         streamProduct(contract)
                 .filter(other -> anchorNumbers[other] > 0
                         && streamTrades(other).noneMatch(trade -> trade.isLead() || trade.contract() == other))
-                .forEach(other -> anchorImpliedPrices[other] = computeStartPrice(other, anchors[other]));
+                .forEach(other -> measureAnchor(other, anchors[other], anchorNumbers[other]));
     }
 
-    private long computeStartPrice(int contract, long price) {
+    private void measureAnchor(int contract, long price, long number) {
         int lead = findLead(contract);
         if (lead == contract) {
-            return price - computeLeadBasis(contract, price);
+            anchorBases[contract] = computeLeadBasis(contract, price, number);
+            anchorImpliedPrices[contract] = price - anchorBases[contract];
+            return;
         }
+        long average = averageLeadTrades(lead, 0);
+        long startPrice = convertToTick(contract, lead, average, price);
+        long priceWithBasis = convertToTick(contract, lead, average + getBasis(lead), price);
+        anchorImpliedPrices[contract] = startPrice;
+        anchorBases[contract] = computeMedian(LongStream.of(startPrice, priceWithBasis, price)) - startPrice;
+    }
+
+    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice) {
         Contract target = data.getContract(contract);
         Contract source = data.getContract(lead);
-        long impliedPrice = target.followMove(
-                target.settlementPrice(), source, source.settlementPrice(), averageLeadTrades(lead, 0));
-        return target.roundToward(target.clampToLimits(impliedPrice, price), price);
+        long impliedPrice = target.followMove(target.settlementPrice(), source, source.settlementPrice(), leadPrice);
+        return target.roundToward(target.clampToLimits(impliedPrice, anchorPrice), anchorPrice);
     }
 
     void addTrade(AuditedEvent first, AuditedEvent second) {
@@ -103,9 +120,9 @@ final class PlainMarks {
         publishedInterests[contract] = openInterests[contract];
         boolean isLead = findLead(contract) == contract;
         if (!isLead) {
-            recordSamples(contract, first.price());
+            recordSamples(contract, first.price(), NO_MARK);
         }
-        long basis = isLead ? computeLeadBasis(contract, first.price()) : getBasis(contract);
+        long basis = isLead ? computeLeadBasis(contract, first.price(), NO_MARK) : getBasis(contract);
         long volume = computeMinVolume(contract);
         long share = (first.quantity() * FULL_SHARE + volume - 1) / volume;
         trades.addFirst(new Trade(
@@ -168,20 +185,21 @@ final class PlainMarks {
                 .findFirst()
                 .map(trade -> trade.number() > anchorNumbers[contract]
                         ? trade.basis()
-                        : computeMedian(LongStream.of(0, trade.basis(), getAnchorDistance(contract))))
-                .orElse(0L);
+                        : computeMedian(
+                                LongStream.of(anchorBases[contract], trade.basis(), getAnchorDistance(contract))))
+                .orElse(anchorBases[contract]);
     }
 
     private long getAnchorDistance(int contract) {
         return anchors[contract] - anchorImpliedPrices[contract];
     }
 
-    private long computeLeadBasis(int contract, long price) {
+    private long computeLeadBasis(int contract, long price, long markNumber) {
         long basis = getBasis(contract);
         if (streamTrades(contract).filter(Trade::isLead).limit(1).anyMatch(trade -> trade.contract() == contract)) {
             return basis;
         }
-        recordSamples(contract, price);
+        recordSamples(contract, price, markNumber);
         var sharesByDistance = new TreeMap<Long, Long>();
         long missingShare = MEDIAN_SHARE;
         for (Sample sample : samples.get(contract).descendingMap().values()) {
@@ -196,7 +214,7 @@ final class PlainMarks {
         return data.getContract(contract).roundToward(distance, markDistance);
     }
 
-    private void recordSamples(int contract, long price) {
+    private void recordSamples(int contract, long price, long markNumber) {
         Optional<Integer> found = trades.stream()
                 .filter(trade -> trade.isLead() && streamProduct(contract).anyMatch(other -> other == trade.contract()))
                 .findFirst()
@@ -211,9 +229,15 @@ final class PlainMarks {
         int reference = found.get();
         long latestNumber =
                 samples.get(contract).isEmpty() ? 0 : samples.get(contract).lastKey();
-        if (anchorNumbers[reference] > latestNumber) {
-            long impliedPrice = convertPrice(reference, anchors[reference] - getBasis(reference), contract);
-            addSample(contract, price, anchorNumbers[reference], impliedPrice, MEDIAN_SHARE);
+        for (int other : streamProduct(contract).toList()) {
+            long number = anchorNumbers[other];
+            boolean isLaterAgreeingMark = anchorNumbers[contract] > 0
+                    && number > anchorNumbers[contract]
+                    && getAnchorDistance(other) == getBasis(other);
+            if (number > latestNumber && number < markNumber && (other == reference || isLaterAgreeingMark)) {
+                long impliedPrice = convertPrice(other, anchors[other] - getBasis(other), contract);
+                addSample(contract, price, number, impliedPrice, MEDIAN_SHARE, markNumber != NO_MARK);
+            }
         }
         long baseLots = computeBaseLots(reference);
         streamOwnTrades(reference)
@@ -224,10 +248,12 @@ final class PlainMarks {
                         price,
                         trade.number(),
                         convertPrice(trade, contract),
-                        (trade.lots() * FULL_SHARE + baseLots - 1) / baseLots));
+                        (trade.lots() * FULL_SHARE + baseLots - 1) / baseLots,
+                        /* areBothMarked= */ false));
     }
 
-    private void addSample(int contract, long price, long number, long impliedPrice, long share) {
+    private void addSample(
+            int contract, long price, long number, long impliedPrice, long share, boolean areBothMarked) {
         List<Trade> laterTrades = streamOwnTrades(contract)
                 .takeWhile(trade -> trade.number() > number)
                 .toList();
@@ -241,7 +267,15 @@ final class PlainMarks {
                         && before.filter(trade -> trade.number() > anchorNumbers[contract])
                                 .isEmpty()
                 ? getAnchorDistance(contract)
-                : before.map(trade -> trade.price() - impliedPrice).orElse(basis);
+                : before.map(trade -> {
+                            long distanceAtTrade =
+                                    trade.isLead() ? trade.basis() : trade.price() - trade.impliedPrice();
+                            return areBothMarked
+                                    ? distanceAtTrade
+                                    : computeMedian(
+                                            LongStream.of(basis, distanceAtTrade, trade.price() - impliedPrice));
+                        })
+                        .orElse(basis);
         long priceAfter = laterTrades.isEmpty()
                 ? price
                 : laterTrades.get(laterTrades.size() - 1).price();
