@@ -8,6 +8,7 @@ The order stays as it was, and nothing is wrongly accepted.
 **Cause.** Until the engine confirms the replace, the reserve counts all 51 lots, so the released margin counts as used and the loss is frozen beside it. The engine refuses this replace
 after any fill, so the two cannot both occur.
 
-**Not fixed.** No attempt was made. A cancel and a new close, or a replace of the quantity before that of the price, should avoid it.
+**Not fixed.** Two remedies were rejected on paper. Counting the loss only once the engine has confirmed the replace lets another close use the same released margin meanwhile, which is B111 again.
+An exact reserve takes the larger of two searches for each pending replace, and so is exponential in their number. Never accepting wrongly wins over P29 here. A cancel and a new close, or a replace of the quantity before that of the price, should avoid it.
 
 **Test.** `ReducedCloseFundingTest`, expected to fail.

@@ -14,4 +14,7 @@ By reading, 0.3.0 had the same gap for closes.
 
 **Rejected.** Counting a gateway's whole loan once it has an estimate: each oversized order of a market maker would then cause a sweep.
 
-**Cost.** Eight bytes in each credit request. An order that exceeds the funds by less than twice the estimates is denied after a sweep instead of at once.
+**Wrong guess.** I blamed these reports when `AllocationPolicyTest.hedgedMarketMakersHaveNoFalseRejects` had 10.2 requests in 1,000 orders, against its limit of 10. The cause was in B181's fix, which let an estimate
+use the funds of a granted exact claim. That clause is removed.
+
+**Cost.** Eight bytes in each credit request. An order that exceeds the funds by less than twice the largest estimates since the last sweep is denied after a sweep instead of at once.

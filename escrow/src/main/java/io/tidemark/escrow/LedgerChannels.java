@@ -126,10 +126,12 @@ final class LedgerChannels {
         slice.reportedDemand = slice.getSteadyDemand(refillTime.getDemandWindow());
         slice.requestedClaim = smallestClaim;
         slice.requestedDemand = totalDemand;
-        // The claims may be of estimates too. The factor saves a report for each growth.
-        slice.reportedEstimate = slice.estimate == 0 || slice.allowance == 0
-                ? 0
-                : SaturatingMath.add(SaturatingMath.add(slice.estimate, slice.estimate), requiredAmount);
+        if (slice.estimate > 0 && slice.allowance > 0) {
+            // The claims may be of estimates too. The bound falls only with a sweep, and the factor saves further
+            // reports.
+            long bound = SaturatingMath.add(SaturatingMath.add(slice.estimate, slice.estimate), requiredAmount);
+            slice.reportedEstimate = Math.max(slice.reportedEstimate, bound);
+        }
         long peakClaim = Math.max(slice.peakClaim, hasMissed ? smallestClaim : 0);
         writer.begin(requestEncoder)
                 .resource(slice.resource)

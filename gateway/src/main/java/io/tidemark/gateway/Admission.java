@@ -331,8 +331,7 @@ final class Admission {
                 || (request.deniedCents == 0
                         && totalCents <= Money.MAX_CENTS
                         && credit.expectsRefill(account, totalCents)
-                        && (credit.hasIdleFunds(account, totalCents - request.reservedCents)
-                                || !reserves.getSearches().tryChargeSearch(account)));
+                        && !reserves.getSearches().tryChargeSearch(account));
     }
 
     /** The unfrozen loss of a replace adds nothing to the exact reserve, but an estimate may be below that. */
