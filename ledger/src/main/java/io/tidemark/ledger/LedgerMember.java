@@ -104,6 +104,6 @@ final class LedgerMember {
         withdrawals = input.readLong();
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
-        unconfirmedGains.readSnapshot(input, referenceData.getContractCount());
+        unconfirmedGains.readSnapshot(input, referenceData.getContractCount(), valuation.version);
     }
 }

@@ -183,7 +183,7 @@ final class UnconfirmedGains {
         });
     }
 
-    void readSnapshot(DataInput input, int contractCount) throws IOException {
+    void readSnapshot(DataInput input, int contractCount, long valuationVersion) throws IOException {
         Snapshots.readEach(input, () -> {
             ProductGain entry = getOrAddGain(input.readInt(), input.readLong());
             entry.oldestAnchorVersion = input.readLong();
@@ -195,6 +195,8 @@ final class UnconfirmedGains {
                 entry.laterFillGain.readSnapshot(input);
             } else {
                 entry.filledContracts.set(0, contractCount);
+                // Release 0.3.0 kept an anchor that had confirmed nothing for a later revaluation.
+                entry.confirmedVersion = Math.max(entry.confirmedVersion, valuationVersion);
             }
         });
     }

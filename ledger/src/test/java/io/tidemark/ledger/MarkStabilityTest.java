@@ -230,6 +230,35 @@ class MarkStabilityTest {
     }
 
     @Test
+    void rollBackKeepsALargeChangeOfTheDistance() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 4_000, "108");
+        market.openLots("FRONT", 1_000, "105");
+        market.openLots("NEXT", 500, "108");
+
+        market.openLots("FRONT", 4_000, "105");
+
+        market.assertMarks("105", "108", "100");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B336: a basis is missed if the new lead's engine has not heard of the previous lead's trades yet",
+            withExceptions = AssertionError.class)
+    void rollKeepsABasisIfThePreviousLeadsTradesArriveLate() {
+        var closeMarket = new MarkFixture(5_000, 0, 4_000);
+        closeMarket.openLots("BACK", 500, "108");
+        closeMarket.delayFeedTo(1);
+        sendTrade(closeMarket, "FRONT", 500, "100");
+        sendTrade(closeMarket, "BACK", 2_000, "108");
+
+        closeMarket.healChannels();
+
+        closeMarket.assertMarks("100", "100", "108");
+    }
+
+    @Test
     void basisTakesNoMarkBeyondTheLimit() {
         market.closeLots("NEXT", 500, "95");
         market.openLots("FRONT", 20, "100");

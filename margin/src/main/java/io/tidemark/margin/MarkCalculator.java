@@ -21,6 +21,9 @@ import org.agrona.DirectBuffer;
  * implied price, and the contract's implied price is the anchor's price, carried by the move of that average.
  */
 public final class MarkCalculator {
+    /** Growth of a basis by up to this fraction of the range of the daily limits may be price noise. */
+    private static final int NOISE_DIVISOR = 16;
+
     private final MarkEvents events = new MarkEvents();
     private final MarkTerms terms = new MarkTerms();
     private final BasisEvidence basisEvidence = new BasisEvidence(events, terms);
@@ -273,7 +276,25 @@ public final class MarkCalculator {
         Contract widest = terms.getWidestTerms(contract);
         long range = widest.upperLimit() - widest.lowerLimit();
         long distance = selectMedian(basis, markDistance, basisEvidence.computeDistance(contract));
-        return selectMedian(-range, range, widest.roundToward(distance, markDistance));
+        long newBasis = selectMedian(-range, range, widest.roundToward(distance, markDistance));
+        long keptBasis = selectMedian(0, basis, newBasis);
+        return Math.abs(newBasis - keptBasis) <= range / NOISE_DIVISOR && isCommonGrowth(contract, newBasis)
+                ? keptBasis
+                : newBasis;
+    }
+
+    /**
+     * Returns whether the contract has led today, and {@code newBasis} has the sign of the previous lead's. Otherwise the price noise of two
+     * contracts that lead in turn would add up in both bases, and the other marks would drift.
+     */
+    private boolean isCommonGrowth(int contract, long newBasis) {
+        int day = events.getAnchor(contract).closedDay();
+        TradeWindow ownLeadTrades = events.getContractEvents(contract).claimedWindow;
+        TradeWindow leadWindow = events.getLeadWindow(contract);
+        int latest = leadWindow.getTradeCount() - 1;
+        return ownLeadTrades.isAtOrAfter(ownLeadTrades.getTradeCount() - 1, day, 0)
+                && leadWindow.isAtOrAfter(latest, day, 0)
+                && Long.signum(leadWindow.getBasis(latest)) == Long.signum(newBasis);
     }
 
     private long averageLeadTrades(int contract, long basis) {

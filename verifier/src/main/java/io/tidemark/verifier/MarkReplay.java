@@ -8,15 +8,19 @@ import io.tidemark.verifier.ExchangeFiles.Contract;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
 
 /** The marks of {@code docs/formats.md} for trades whose order is known, in a product without operators' marks. */
 final class MarkReplay {
+    private static final BigDecimal NOISE_DIVISOR = BigDecimal.valueOf(16);
+
     /** {@code number} counts the earlier trades, and {@code leadTradeCount} the earlier lead trades. */
     private record Trade(
             int number,
@@ -39,6 +43,7 @@ final class MarkReplay {
     private final Map<Contract, BigDecimal> bases = new HashMap<>();
     private final Map<Contract, List<Sample>> samplesByContract = new HashMap<>();
     private final Map<AverageKey, BigDecimal> averages = new HashMap<>();
+    private final Set<Contract> pastLeads = new HashSet<>();
     private int tradeCount;
 
     /** {@code baseLots} returns a contract's least minimum volume. */
@@ -63,6 +68,7 @@ final class MarkReplay {
         getTrades(contract).add(trade);
         if (isLead) {
             leadTrades.add(trade);
+            pastLeads.add(contract);
         }
     }
 
@@ -144,7 +150,14 @@ final class MarkReplay {
         BigDecimal range = contract.upperLimit().subtract(contract.lowerLimit());
         BigDecimal distance = selectMedian(basis, markDistance, ProductTrades.findMedian(sharesByDistance));
         BigDecimal moveSum = distance.subtract(markDistance).multiply(BigDecimal.valueOf(FULL_SHARE));
-        return selectMedian(range.negate(), range, ProductTrades.roundAverage(contract, markDistance, moveSum));
+        BigDecimal newBasis =
+                selectMedian(range.negate(), range, ProductTrades.roundAverage(contract, markDistance, moveSum));
+        BigDecimal keptBasis = selectMedian(ZERO, basis, newBasis);
+        boolean isNoise =
+                newBasis.subtract(keptBasis).abs().multiply(NOISE_DIVISOR).compareTo(range) <= 0
+                        && pastLeads.contains(contract)
+                        && leadTrades.get(leadTrades.size() - 1).basis().signum() == newBasis.signum();
+        return isNoise ? keptBasis : newBasis;
     }
 
     /** Returns the average of what the first {@code leadTradeCount} lead trades imply for {@code contract}, with {@code basis} added. */

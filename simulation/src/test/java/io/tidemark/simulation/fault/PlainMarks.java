@@ -211,13 +211,25 @@ final class PlainMarks {
         sharesByDistance.merge(basis, missingShare, Long::sum);
         long markDistance = basis + computeMark(contract) - averageLeadTrades(contract, basis);
         long distance = computeMedian(LongStream.of(basis, markDistance, findWeightedMedian(sharesByDistance)));
-        return data.getContract(contract).roundToward(distance, markDistance);
+        Contract terms = data.getContract(contract);
+        long newBasis = terms.roundToward(distance, markDistance);
+        long keptBasis = computeMedian(LongStream.of(0, basis, newBasis));
+        boolean isNoise = Math.abs(newBasis - keptBasis) <= (terms.upperLimit() - terms.lowerLimit()) / 16
+                && streamOwnTrades(contract).anyMatch(Trade::isLead)
+                && findLatestLeadTrade(contract)
+                        .filter(trade -> Long.signum(trade.basis()) == Long.signum(newBasis))
+                        .isPresent();
+        return isNoise ? keptBasis : newBasis;
+    }
+
+    private Optional<Trade> findLatestLeadTrade(int contract) {
+        return trades.stream()
+                .filter(trade -> trade.isLead() && streamProduct(contract).anyMatch(other -> other == trade.contract()))
+                .findFirst();
     }
 
     private void recordSamples(int contract, long price, long markNumber) {
-        Optional<Integer> found = trades.stream()
-                .filter(trade -> trade.isLead() && streamProduct(contract).anyMatch(other -> other == trade.contract()))
-                .findFirst()
+        Optional<Integer> found = findLatestLeadTrade(contract)
                 .map(Trade::contract)
                 .filter(other -> other != contract)
                 .or(() -> streamBySize(contract)
