@@ -12,4 +12,4 @@
 
 **Cost.** An HTTP cancel-all takes one more commit of each engine. The Java client's call is unchanged.
 
-**Limit.** A link that breaks between the engine's response and the cancel can still deliver it late.
+**Still open.** A link or a leader that fails between the engine's response and the cancel can still deliver it late. `OperatorClientTest.abandonedCancelAllIsNotSentToTheNextLeader` is expected to fail.

@@ -10,4 +10,7 @@
 
 **Tests.** `MemberClientTest.reducingReplacePassesTheOrdersThatWaitForTheWindow` failed before. `replaceThatMayAddATradeStaysBehindTheWaitingOrders` guards the order of the others.
 
-**Cost.** Two more map operations for each replace. The replace of an order whose `accepted` this client has not seen still waits, as can the first reduction after a rejected replace.
+**Cost.** Two more map operations for each replace.
+
+**Still open.** The replace of an order whose `accepted` this client has not seen still waits, as can the first reduction after a rejected replace.
+`reducingReplaceOfAnEarlierClientsOrderPassesTheWaitingOrders` is expected to fail.

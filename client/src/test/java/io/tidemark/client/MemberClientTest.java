@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class MemberClientTest {
@@ -425,6 +426,23 @@ class MemberClientTest {
         var unused = client.replaceOrder("A1", 1, 9, BigDecimal.ONE);
 
         assertThat(listOrderIdsBefore(ReplaceOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+    }
+
+    /** An earlier client has placed the order, with more lots at this price. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "B292: the reducing replace of an order whose accept this client has not seen waits behind the window",
+            withExceptions = AssertionError.class)
+    void reducingReplaceOfAnEarlierClientsOrderPassesTheWaitingOrders() throws Exception {
+        connectClient(group.createConfig());
+        var unusedFlood = placeOrders(2, FLOOD_ORDER_COUNT, Effect.OPEN);
+
+        var unusedResponses = List.of(client.replaceOrder("A1", 1, 9, BigDecimal.ONE), client.cancelAllOrders("A1"));
+
+        assertThat(listRequestsUpToMassCancel().indexOf(ReplaceOrderDecoder.TEMPLATE_ID))
+                .as("the requests ahead of the replace")
+                .isLessThan(2 * SendWindow.MIN_SIZE);
     }
 
     /** Each case has the quantity and the price of two replaces, and the number of them that cannot add a trade. */

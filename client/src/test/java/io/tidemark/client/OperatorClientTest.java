@@ -18,9 +18,11 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class OperatorClientTest {
@@ -65,6 +67,36 @@ class OperatorClientTest {
                 reply -> reply.correlationId(callId).status(AdminStatus.OK).putBody(body, 0, body.length));
 
         assertThat(response.join()).containsExactly(5L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "B256: a cancel-all that is abandoned after it was sent is still repeated at the engine's next leader",
+            withExceptions = AssertionError.class)
+    void abandonedCancelAllIsNotSentToTheNextLeader() throws Exception {
+        var isAbandoned = new AtomicBoolean();
+        var unusedResult = EngineCancels.cancelAllUnlessAbandoned(client, "M1", null, () -> {
+            if (isAbandoned.get()) {
+                throw new IllegalStateException("abandoned");
+            }
+        });
+        long queryId = group.firstLeader.expectMessage(new AdminCallDecoder()).correlationId();
+        byte[] body = AdminJson.write(List.of());
+        group.firstLeader.sendMessage(
+                new AdminReplyEncoder(),
+                reply -> reply.correlationId(queryId).status(AdminStatus.OK).putBody(body, 0, body.length));
+        long cancelId = group.firstLeader.expectMessage(new AdminCallDecoder()).correlationId();
+
+        isAbandoned.set(true);
+        group.secondLeader.becomeLeader(2);
+        var unusedLaterCall = client.call(
+                client.getLayout().getEngineGroup(0), new AdminRequest.GetIdleLots(List.of()), Duration.ofSeconds(20));
+        group.firstLeader.close();
+
+        assertThat(group.secondLeader.expectMessage(new AdminCallDecoder()).correlationId())
+                .as("the first call at the next leader")
+                .isNotEqualTo(cancelId);
     }
 
     @Test
