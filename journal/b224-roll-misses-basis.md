@@ -29,4 +29,4 @@ Before, an operator's mark of the previous lead did not override that lead's ear
 A contract that is listed or marked between a roll and the new lead's first trade keeps its distance also if that turns out to be no basis, until it trades or is marked.
 
 **Limit.** If the previous lead trades fewer than 20 lots between two prices of the next month, the trades are the same as those of a move that starts in the next month, and count as one.
-A sample uses the single trades next to it, so one lot of the new lead at the previous lead's price can hide the basis.
+A sample uses the single trades next to it, so one lot of the new lead at the previous lead's price can hide the basis. That is open, and `oneLotOfTheNewLeadErasesNoBasis` is expected to fail.

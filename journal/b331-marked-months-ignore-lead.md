@@ -12,4 +12,5 @@
 
 **Test.** `MarkStabilityTest.monthsThatAreMarkedOrListedAtTheLeadsPriceFollowItDespiteItsBasis`. The script's basis was B332's false one, so it was rerun with an added earlier trade of the lead at 107.
 
-**Cost.** `MarkAnchor` is 8 bytes longer.
+**Cost.** `MarkAnchor` is 8 bytes longer. A mark between a month's start price and the lead's own price counts as a new distance from the lead. If it only anticipated a move, the month also follows the lead's trades
+of that move, unless the operator marks the lead too.

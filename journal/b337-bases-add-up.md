@@ -8,9 +8,10 @@
 
 **Fix.** When a contract returns to the lead, its basis does not grow toward the sign of the previous lead's by up to 1/16 of its range of limits. It can always shrink, which pulls the common part back to 0.
 
-**Tests.** `BasisPropertyTest.idleMonthDoesNotDriftWhileTwoMonthsTakeTheLeadInTurn`, and `MarkStabilityTest.rollBackKeepsALargeChangeOfTheDistance` for the other direction.
-The script passes: the idle months end at 100 with `--walk`, and at 98 to 101 without it.
+**Tests.** `MarkStabilityTest.idleMonthFollowsSmallStepsAtWhichTwoMonthsTakeTheLeadInTurn`, and `rollBackKeepsALargeChangeOfTheDistance` for the other direction.
+A first test with a random walk of 600 trades passed without the fix too, and was replaced.
 
 **Cost.** If the distance between two months really narrows by up to that much before the lead returns, the idle months then move by it, toward the returning lead.
 
-**Limit.** Larger noise still causes excursions. The first version of the test drew each price from 99 to 101, with limits of 80 and 120, and the idle month reached 96 in one of three seeds also with the fix. The test now moves the price by single steps.
+**Open.** Larger steps still add up, because they look like real changes of the distance. With prices drawn from 99 to 101 and limits of 80 and 120, the idle month reached 96 in one of three seeds.
+`idleMonthFollowsLargeStepsAtWhichTwoMonthsTakeTheLeadInTurn` is expected to fail.

@@ -9,7 +9,6 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Each month trades at a price of its own, on both sides of a trade of the first lead. From then on, no sequence of rolls, trades and
@@ -40,28 +39,6 @@ class BasisPropertyTest {
                     .isEqualTo(expectedMarks);
         }
         assertThatMarksFollowTheLead();
-    }
-
-    @ParameterizedTest(name = "seed {0}")
-    @ValueSource(longs = {1, 2, 3})
-    void idleMonthDoesNotDriftWhileTwoMonthsTakeTheLeadInTurn(long seed) {
-        random = new SplittableRandom(seed);
-        var evenMarket = new MarkFixture(5_000, 5_000, 0);
-        int excessTradeCount = 0;
-        int price = 100;
-        for (int trade = 0; trade < 600; trade++) {
-            boolean isFront = random.nextInt(5) < (excessTradeCount >= 0 ? 1 : 4);
-            excessTradeCount += isFront ? 1 : -1;
-            price = Math.max(95, Math.min(105, price + random.nextInt(-1, 2)));
-            evenMarket.openLots(isFront ? "FRONT" : "NEXT", 500, Integer.toString(price));
-
-            boolean isLeadTrade = isFront == (excessTradeCount >= 0);
-            if (isLeadTrade) {
-                assertThat(evenMarket.cluster.getLedger(0).getMark(2))
-                        .as("mark of BACK after trade %d", trade)
-                        .isBetween((price - 2) * Prices.ONE, (price + 2) * Prices.ONE);
-            }
-        }
     }
 
     private String executeAction(List<Long> marks) {

@@ -230,6 +230,48 @@ class MarkStabilityTest {
     }
 
     @Test
+    void idleMonthFollowsSmallStepsAtWhichTwoMonthsTakeTheLeadInTurn() {
+        assertThatIdleMonthFollowsSteps(1);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B337: steps above 1/16 of the range of limits add up in the bases of two alternating leads",
+            withExceptions = AssertionError.class)
+    void idleMonthFollowsLargeStepsAtWhichTwoMonthsTakeTheLeadInTurn() {
+        assertThatIdleMonthFollowsSteps(3);
+    }
+
+    /** The price rises six times by {@code step}, each time in the month that then takes the lead. */
+    private static void assertThatIdleMonthFollowsSteps(int step) {
+        var evenMarket = new MarkFixture(7_000, 5_000, 0);
+        int price = 100;
+        for (int roll = 0; roll < 6; roll++) {
+            String newLead = roll % 2 == 0 ? "NEXT" : "FRONT";
+            evenMarket.openLots(newLead, 1_000, Integer.toString(price + step));
+            evenMarket.openLots(roll % 2 == 0 ? "FRONT" : "NEXT", 500, Integer.toString(price));
+            price += step;
+            evenMarket.openLots(newLead, 3_500, Integer.toString(price));
+        }
+
+        assertThat(evenMarket.listMarks().get(2)).isBetween((price - 2 * step) * Prices.ONE, price * Prices.ONE);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B224: one lot of the new lead next to the previous lead's last trades hides the basis",
+            withExceptions = AssertionError.class)
+    void oneLotOfTheNewLeadErasesNoBasis() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 1, "100");
+
+        market.openLots("NEXT", 2_000, "108");
+
+        market.assertMarks("100", "108", "100");
+    }
+
+    @Test
     void rollBackKeepsALargeChangeOfTheDistance() {
         market.closeLots("NEXT", 500, "108");
         market.openLots("FRONT", 500, "100");
