@@ -155,6 +155,12 @@
     <field name="changeNumber" id="1" type="int64"/>
   </sbe:message>
 
+  <!-- Gateway to the member's shard, ahead of the request for a close reserve: a denial would cancel closes, so the shard
+       first revalues the member at its latest marks. -->
+  <sbe:message name="RevaluationRequest" id="410" sinceVersion="4">
+    <field name="member" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Shard to gateway: while suspended, the account takes no close. -->
   <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
     <field name="account" id="1" type="int32"/>

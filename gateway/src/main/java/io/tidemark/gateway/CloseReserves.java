@@ -19,6 +19,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Keeps each account's <em>close reserve</em>: the funds for the largest increase of its requirement that its live closes can
@@ -51,6 +52,7 @@ final class CloseReserves {
     private final CloseSearches searches;
     private final CloseCancels cancels;
     private final FencedHedges fencedHedges;
+    private final Consumer<GatewayMember> revaluationRequester;
 
     CloseReserves(
             AccountStates accounts,
@@ -59,7 +61,9 @@ final class CloseReserves {
             Holder holder,
             StepPermits permits,
             FencedHedges fencedHedges,
-            CloseCancels cancels) {
+            CloseCancels cancels,
+            Consumer<GatewayMember> revaluationRequester) {
+        this.revaluationRequester = revaluationRequester;
         this.fencedHedges = fencedHedges;
         this.cancels = cancels;
         this.accounts = accounts;
@@ -520,7 +524,10 @@ final class CloseReserves {
                 changeReserve(account, deficit);
                 account.unfundedReserve = 0;
             }
-            case PENDING -> account.claimedCloseReserve = deficit;
+            case PENDING -> {
+                account.claimedCloseReserve = deficit;
+                revaluationRequester.accept(account.member);
+            }
             default -> cancelUnfundedCloses(account, deficit, result);
         }
     }

@@ -61,6 +61,7 @@ import io.tidemark.protocol.wire.RemovalAckDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import io.tidemark.protocol.wire.RetractOrdersDecoder;
+import io.tidemark.protocol.wire.RevaluationRequestEncoder;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
@@ -170,7 +171,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         var fencedHedges = new FencedHedges(contracts, positions, orders, holder);
         closeCancels = new CloseCancels(contracts, orders, holder, fencedHedges, pacer, engines);
-        reserves = new CloseReserves(accounts, contracts, positions, holder, stepPermits, fencedHedges, closeCancels);
+        reserves = new CloseReserves(
+                accounts,
+                contracts,
+                positions,
+                holder,
+                stepPermits,
+                fencedHedges,
+                closeCancels,
+                this::requestRevaluation);
         exemptCloses = new ExemptCloses(accounts, reserves);
         var cancelRelay = new CancelRelay(index, contracts, orders, holder, markProbes, closeCancels, engines, writer);
         reserveReviews = new ReserveReviews(accounts, reserves, exemptCloses, cancelRelay, writer);
@@ -555,6 +564,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
             cancelOnDisconnect.onDisconnected(command.clientId());
             deduplicator.setHasSession(command.clientId(), command.hasSession() == Flag.TRUE);
         }
+    }
+
+    private void requestRevaluation(GatewayMember member) {
+        writer.send(
+                layout.getShardGroup(member.shard),
+                writer.begin(new RevaluationRequestEncoder()).member(member.index));
     }
 
     private void onClaimResolved(long claimId, ClaimResult result) {

@@ -14,6 +14,7 @@ import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
+import io.tidemark.protocol.wire.RevaluationRequestDecoder;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LossReturnDecoder;
@@ -168,6 +169,7 @@ final class EscrowPeers {
                 && templateId != SpreadCountDecoder.TEMPLATE_ID
                 && templateId != MarginTermsAckDecoder.TEMPLATE_ID
                 && templateId != EngineStatusDecoder.TEMPLATE_ID
+                && templateId != RevaluationRequestDecoder.TEMPLATE_ID
                 && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {
             Lender lender = lenders.get(envelope.destination());
             lender.beginEntry(nowNs);

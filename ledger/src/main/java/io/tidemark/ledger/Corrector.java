@@ -199,13 +199,13 @@ final class Corrector {
         return false;
     }
 
-    /** Returns whether the member's figures reflect the current margin rates and spreads. If not, it is revalued next. */
+    /** Returns whether the member's figures reflect the current terms, and the marks that a denial needs. If not, it is revalued next. */
     boolean requireCurrentTerms(LedgerMember member) {
-        return requireVersion(member, termsVersion);
+        return requireVersion(member, Math.max(termsVersion, member.denialVersion));
     }
 
     boolean hasCurrentTerms(LedgerMember member) {
-        return member.valuation.version >= termsVersion;
+        return member.valuation.version >= Math.max(termsVersion, member.denialVersion);
     }
 
     /** Returns the version of the marks that all members' figures reflect. */

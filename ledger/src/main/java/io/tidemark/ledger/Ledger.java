@@ -66,6 +66,7 @@ import io.tidemark.protocol.wire.PositionQueryDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
 import io.tidemark.protocol.wire.RelayRequestDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
+import io.tidemark.protocol.wire.RevaluationRequestDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
 import io.tidemark.protocol.wire.SpreadCountDecoder;
@@ -321,6 +322,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case EngineStatusDecoder.TEMPLATE_ID ->
                 feeds.getGatewayPositions()
                         .onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));
+            case RevaluationRequestDecoder.TEMPLATE_ID ->
+                members.getMember(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)
+                                        .member())
+                                .denialVersion =
+                        marks.getVersion();
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -34,6 +35,9 @@ final class LedgerMember {
      * unreported fill stays on loan, so this covers all such fills before the interval, and excludes recalled idle credit.
      */
     long exposedCredit;
+
+    /** The version of the marks that the figures must have before a claim is denied. */
+    long denialVersion;
 
     // Of the current trading day.
     long openingCash;
@@ -89,6 +93,7 @@ final class LedgerMember {
         output.writeLong(withdrawals);
         output.writeLong(fillCount);
         output.writeLong(withdrawalHold);
+        output.writeLong(denialVersion);
         unconfirmedGains.writeSnapshot(output);
     }
 
@@ -104,6 +109,7 @@ final class LedgerMember {
         withdrawals = input.readLong();
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
+        denialVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
         unconfirmedGains.readSnapshot(input, referenceData.getContractCount(), valuation.version);
     }
 }

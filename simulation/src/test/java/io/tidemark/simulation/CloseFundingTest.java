@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Closes whose funds are in transit, stale or partly missing. */
 class CloseFundingTest {
@@ -297,6 +298,25 @@ class CloseFundingTest {
             assertSucceeds(createMark("99"));
             runForMs(500);
             assertThat(describeEvents(order)).containsExactly("accepted 10", "cancelled 10 shortfall");
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "B323: a shortfall also cancels as much as the fills that its gateway lacks have collected",
+                withExceptions = AssertionError.class)
+        void fillThatTheGatewayLacksEnlargesNoShortfall() {
+            assertSucceeds(createOrder(0, X2, Side.BUY, Effect.OPEN, 30, "100"));
+            var olderOrder = createBuy(0, 10, "100");
+            var newerOrder = createBuy(0, 10, "100");
+            assertSucceeds(olderOrder, newerOrder);
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            exchange.executeRequest(createCounterOrder(X2, Side.SELL, 30, "100"));
+
+            exchange.sendRequest(createMark("99.50"));
+            runForMs(500);
+
+            assertThat(describeEvents(newerOrder)).containsExactly("accepted 10", "cancelled 10 shortfall");
+            assertThat(describeEvents(olderOrder)).as("older order").containsExactly("accepted 10");
         }
 
         @Test
@@ -659,6 +679,23 @@ class CloseFundingTest {
             }
 
             assertThat(describeEvents(close)).containsExactly("accepted 50");
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "B325: a shortfall drops the reached losses only at the gateway that gets its cap",
+                withExceptions = AssertionError.class)
+        void lossThatTheMarkHasReachedCancelsNoOrderAtAnotherGateway() {
+            assertSucceeds(createDeposit("16000"), createClose(X1, Side.SELL, 50, "90"));
+            var order = createOrder(1, X2, Side.BUY, Effect.OPEN, 50, "100");
+            assertSucceeds(order, new SimulatedRequest.SetMark(X2, Prices.parse("100")));
+
+            for (int mark = 98; mark >= 88; mark -= 2) {
+                assertSucceeds(createMark(String.valueOf(mark)));
+                runForMs(1_500);
+            }
+
+            assertThat(describeEvents(order)).as("order at gateway 1").containsExactly("accepted 50");
         }
 
         @Test

@@ -7,13 +7,15 @@ import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
 /**
- * A gateway has a lower margin rate before the shard has applied it to the member of account 0. That member's $10,000 equal the
- * requirement of its 100 long lots, so only the margin that the rate frees can fund the reserve of its close.
+ * A gateway has a lower margin rate or mark before the shard has applied it to the member of account 0. Only the margin that this
+ * frees can fund the reserve of the account's close.
  */
 class LateMarginTermsTest {
     @Nested
@@ -34,6 +36,20 @@ class LateMarginTermsTest {
 
             assertThat(describeEvents(close)).containsExactly("accepted 100");
             assertThat(exchange.getFrozenFunds(1)).isEqualTo(4_000_00);
+        }
+
+        @Test
+        void higherRateCancelsNoFundedCloseWhileItsGatewayLacksTheRate() {
+            exchange.enableSnapshotChecks();
+            var close = createClosingSell(0, 100, "90");
+            assertSucceeds(close, createCommand(new Command.SetMarginRate("P", 500)));
+            int gatewayLeader = exchange.getCluster().findLeader(0).orElseThrow().getId();
+            exchange.getCluster().getNetwork().blockLink(getShardLeader(0), gatewayLeader);
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 1_000)), Reason.NONE);
+            runForMs(1_000);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
         }
 
         private int getShardLeader(int shard) {
@@ -60,6 +76,58 @@ class LateMarginTermsTest {
             assertThat(describeEvents(close)).containsExactly("accepted 100");
             assertThat(exchange.getFrozenFunds(2)).isEqualTo(4_000_00);
         }
+    }
+
+    @Nested
+    class SlowPass extends ScriptedTest {
+        SlowPass() {
+            super(createSpreadExchange());
+        }
+
+        @Test
+        void markThatThePassHasNotReachedCancelsNoFundedClose() {
+            var close = createOrder(0, 0, Side.BUY, Effect.CLOSE, 100, "90");
+            assertSucceeds(close);
+
+            // Each trade lowers the requirement by as much as it raises the reserve.
+            for (int tenths = 9; tenths > 0; tenths--) {
+                exchange.sendRequest(createSell(1, 500, "99." + tenths));
+                exchange.sendRequest(createBuy(2, 500, "99." + tenths));
+                runForMs(300);
+            }
+            runForMs(1_500);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
+            assertThat(exchange.getFrozenFunds(0)).isEqualTo(8_009_00);
+        }
+    }
+
+    /** Account 0 has a spread that needs $2,000, or $10,000 without its short leg. The other accounts make a pass rare. */
+    private static Exchange createSpreadExchange() {
+        int contractCount = 12;
+        int accountCount = 15_000;
+        ReferenceDataBuilder builder = ReferenceData.builder()
+                .addProduct("P", "0.1", "0", 1_000_000, 1_000_000)
+                .addProduct("Q", "0.1", "0", 1_000_000, 1_000_000)
+                .addSpread("P", 1, "Q", 1, "0.9")
+                .addMember("M0", "10000")
+                .addMember("M1", "100000000")
+                .addMember("M2", "100000000");
+        for (int contract = 0; contract < contractCount; contract++) {
+            builder.addContract("X" + contract, contract == 0 ? "P" : "Q", 0, "10", "0.01", "100", "50", "150", "0", 1);
+        }
+        for (int account = 0; account < accountCount; account++) {
+            builder.addAccount("A" + account, "M" + Math.min(account, 2), Math.min(account, 2), "");
+        }
+        ReferenceData referenceData = builder.build();
+        CarriedPositions.Builder positions =
+                CarriedPositions.builder(referenceData).add(0, 0, 0, 100).add(0, 1, 100, 0);
+        for (int account = 3; account < accountCount; account++) {
+            for (int contract = 1; contract < contractCount; contract++) {
+                positions.add(account, contract, 0, 1);
+            }
+        }
+        return new Exchange(referenceData, positions.build());
     }
 
     /** The other accounts belong to member 0, and hold every contract. */
