@@ -131,6 +131,11 @@ final class GatewayPositions {
         updateTerms(sourceGroup, gateway -> gatewayTerms.acknowledgeChange(gateway, changeNumber, shard.getNowNs()));
     }
 
+    /** Returns whether {@code gateway} is about to get margin terms that this shard has. */
+    boolean hasOlderTerms(int gateway) {
+        return gatewayTerms.isBehind(gateway, shard.getNowNs());
+    }
+
     /** Returns whether {@code holder} is a gateway that has margin terms which this shard is about to get. */
     boolean hasNewerTerms(int holder) {
         return holder < firstUnreclaimedEpochs.length && gatewayTerms.isAhead(holder, shard.getNowNs());
@@ -139,7 +144,7 @@ final class GatewayPositions {
     /** Takes effect with each member's next revaluation. */
     void onMarginTermsChange(long changeNumber, ReferenceData previousData) {
         monitor.onMarginTermsChange(previousData);
-        gatewayTerms.addReductions(changeNumber, previousData, shard.getReferenceData());
+        gatewayTerms.addReductions(changeNumber, previousData, shard.getReferenceData(), shard.getNowNs());
         hedgedAccounts.stream().forEach(account -> {
             FillDifference difference = Objects.requireNonNull(differencesByAccount.get(account));
             // The fills of an account with only one side are not acknowledged, so nothing would clear its flag.

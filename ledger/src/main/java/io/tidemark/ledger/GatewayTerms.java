@@ -35,6 +35,10 @@ final class GatewayTerms {
 
     private final List<Reduction> reductions = new ArrayList<>();
     private long lastChangeNumber = NO_CHANGE;
+    private long lastChangeTimeNs;
+
+    /** The gateways that have not acknowledged {@link #lastChangeNumber}. */
+    private final BitSet lateGateways = new BitSet();
 
     // By gateway, the latest acknowledgement that has preceded its change, and its time.
     private final long[] earlyChangeNumbers;
@@ -63,17 +67,28 @@ final class GatewayTerms {
         return earlyChangeNumbers[gateway] > lastChangeNumber && nowNs - earlyAckTimesNs[gateway] < MAX_CHANGE_DELAY_NS;
     }
 
+    /** Returns whether the latest change is recent, and {@code gateway} has not acknowledged it. */
+    boolean isBehind(int gateway, long nowNs) {
+        return lateGateways.get(gateway) && nowNs - lastChangeTimeNs < MAX_CHANGE_DELAY_NS;
+    }
+
     boolean hasDifferentTerms(Valuation valuation) {
         return Arrays.stream(terms).anyMatch(gatewayTerms -> gatewayTerms.differsFrom(valuation));
     }
 
     /** Records the values of {@code previous} that change {@code changeNumber} has lowered in {@code current}. */
-    void addReductions(long changeNumber, ReferenceData previous, ReferenceData current) {
+    void addReductions(long changeNumber, ReferenceData previous, ReferenceData current, long nowNs) {
         // No gateway can acknowledge a change that release 0.3.0 or earlier has encoded.
         if (changeNumber < 0) {
             return;
         }
-        lastChangeNumber = Math.max(lastChangeNumber, changeNumber);
+        if (changeNumber > lastChangeNumber) {
+            lastChangeNumber = changeNumber;
+            lastChangeTimeNs = nowNs;
+            for (int gateway = 0; gateway < terms.length; gateway++) {
+                lateGateways.set(gateway, earlyChangeNumbers[gateway] < changeNumber);
+            }
+        }
         for (int product = 0; product < previous.getProductCount(); product++) {
             long marginRate = previous.getProduct(product).marginRate();
             if (current.getProduct(product).marginRate() < marginRate) {
@@ -94,6 +109,9 @@ final class GatewayTerms {
      * and shard 0 repeats each when the command completes.
      */
     boolean acknowledgeChange(int gateway, long changeNumber, long nowNs) {
+        if (changeNumber >= lastChangeNumber) {
+            lateGateways.clear(gateway);
+        }
         if (changeNumber > lastChangeNumber) {
             earlyChangeNumbers[gateway] = changeNumber;
             earlyAckTimesNs[gateway] = nowNs;
@@ -118,6 +136,8 @@ final class GatewayTerms {
             output.writeInt(count);
         }
         output.writeLong(lastChangeNumber);
+        output.writeLong(lastChangeTimeNs);
+        Snapshots.writeBits(output, lateGateways);
         Snapshots.writeLongs(output, earlyChangeNumbers);
         Snapshots.writeLongs(output, earlyAckTimesNs);
         Snapshots.writeEach(output, reductions, reduction -> {
@@ -137,6 +157,8 @@ final class GatewayTerms {
                 spreadCounts[gateway] = input.readInt();
             }
             lastChangeNumber = input.readLong();
+            lastChangeTimeNs = input.readLong();
+            Snapshots.readBits(input, lateGateways);
             Snapshots.readLongs(input, earlyChangeNumbers);
             Snapshots.readLongs(input, earlyAckTimesNs);
             Snapshots.readEach(input, () -> {

@@ -57,6 +57,8 @@ final class Shortfall {
             if (pool.isSwept(gateway, epoch)) {
                 frozen[gateway] = Math.min(caps[gateway], pool.getOutstanding(gateway, epoch));
                 frozenTotal += frozen[gateway];
+                // The new terms may release a close reserve.
+                isResponseDue |= frozen[gateway] > 0 && gatewayPositions.hasOlderTerms(gateway);
                 unreleasedTotal += Math.min(frozen[gateway], pool.getUnreleasedFreeze(gateway, epoch));
             } else {
                 // An unreachable gateway's credit may all be idle, so it proves no excess. Its fence cancels its

@@ -43,7 +43,8 @@ class LateMarginTermsTest {
             exchange.enableSnapshotChecks();
             var close = createClosingSell(0, 100, "90");
             assertSucceeds(close, createCommand(new Command.SetMarginRate("P", 500)));
-            int gatewayLeader = exchange.getCluster().findLeader(0).orElseThrow().getId();
+            int gatewayLeader =
+                    exchange.getCluster().findLeader(0).orElseThrow().getId();
             exchange.getCluster().getNetwork().blockLink(getShardLeader(0), gatewayLeader);
 
             assertResponse(createCommand(new Command.SetMarginRate("P", 1_000)), Reason.NONE);
