@@ -11,4 +11,4 @@
 **Test.** `CloseFundingTest.fillsDoNotPostponeTheCancelOfAnUnfundedClose`. **Script.** The tester's `fills_keep_unfunded_close_alive` passes.
 
 **Limits.** Fills within that first second can use up the deficit, after which the reserve covers the remaining lots and the close stays. Only the shard's shortfall then cancels it.
-Such fills could as well have taken the whole close. **Cost.** None.
+Such fills could as well have taken the whole close. `fillThatUsesUpTheDeficitDoesNotKeepTheClose` shows that, and is expected to fail. **Cost.** None.

@@ -11,6 +11,6 @@ Doing so for every claim would revalue a market maker at each miss.
 
 **Test.** `LateMarginTermsTest.markThatThePassHasNotReachedCancelsNoFundedClose`. **Script.** The tester's `late_pass_cancels_funded_close` passes.
 
-**Limits.** A shard that has not received those trades yet, as behind a broken link to the engine, still denies the claim.
+**Limits.** A shard that has not received those trades yet, as behind a broken link to the engine, still denies the claim. `tradeThatABrokenLinkDelaysCancelsNoFundedClose` shows that, and is expected to fail.
 
 **Cost.** One message for each reserve's claim that misses its slice, and one revaluation of that member if the marks have changed.

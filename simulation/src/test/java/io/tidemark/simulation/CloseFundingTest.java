@@ -152,6 +152,24 @@ class CloseFundingTest {
         }
 
         @Test
+        @ExpectedToFail(
+                value = "B320: a fill that uses up the deficit leaves the rest of the close at a cut-off gateway",
+                withExceptions = AssertionError.class)
+        void fillThatUsesUpTheDeficitDoesNotKeepTheClose() {
+            var close = createClose(X1, Side.SELL, 45, "150");
+            assertSucceeds(close);
+            exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
+            exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
+            exchange.sendRequest(createMark("140"));
+            runForMs(300);
+
+            exchange.executeRequest(createCounterOrder(X1, Side.BUY, 15, "150"));
+            runForMs(2_000);
+
+            assertThat(describeEvents(close)).endsWith("filled 15", "cancelled 30 credit_unavailable");
+        }
+
+        @Test
         void revocationOfAnExemptionEndsTheUnfundedClosesBeforeItCompletes() {
             var fundedClose = createClose(X1, Side.SELL, 40, "110");
             var exemptClose = createClose(X1, Side.SELL, 500, "110");

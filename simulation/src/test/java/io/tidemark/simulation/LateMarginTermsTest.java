@@ -12,6 +12,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A gateway has a lower margin rate or mark before the shard has applied it to the member of account 0. Only the margin that this
@@ -82,7 +83,7 @@ class LateMarginTermsTest {
     @Nested
     class SlowPass extends ScriptedTest {
         SlowPass() {
-            super(createSpreadExchange());
+            super(createSpreadExchange(/* accountCount= */ 15_000));
         }
 
         @Test
@@ -103,10 +104,59 @@ class LateMarginTermsTest {
         }
     }
 
+    @Nested
+    class LateTrades extends ScriptedTest {
+        LateTrades() {
+            super(createSpreadExchange(/* accountCount= */ 3));
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "B322: a shard that lacks the latest trades denies a reserve that they fund",
+                withExceptions = AssertionError.class)
+        void tradeThatABrokenLinkDelaysCancelsNoFundedClose() {
+            assertCloseSurvivesTrades(/* blocksLink= */ true);
+        }
+
+        @Test
+        void tradeJustBeforeTheReviewCancelsNoFundedClose() {
+            assertCloseSurvivesTrades(/* blocksLink= */ false);
+        }
+
+        private void assertCloseSurvivesTrades(boolean blocksLink) {
+            var close = createOrder(0, 0, Side.BUY, Effect.CLOSE, 100, "90");
+            assertSucceeds(close);
+            executeTrade("99.9");
+            if (blocksLink) {
+                exchange.getCluster()
+                        .getNetwork()
+                        .blockLink(
+                                exchange.getCluster()
+                                        .findLeader(getEngineGroup(0))
+                                        .orElseThrow()
+                                        .getId(),
+                                exchange.getCluster()
+                                        .findLeader(getMemberShardGroup())
+                                        .orElseThrow()
+                                        .getId());
+            }
+
+            executeTrade("99.8");
+            runForMs(1_500);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
+        }
+
+        private void executeTrade(String price) {
+            exchange.sendRequest(createSell(1, 500, price));
+            exchange.sendRequest(createBuy(2, 500, price));
+            runForMs(350);
+        }
+    }
+
     /** Account 0 has a spread that needs $2,000, or $10,000 without its short leg. The other accounts make a pass rare. */
-    private static Exchange createSpreadExchange() {
+    private static Exchange createSpreadExchange(int accountCount) {
         int contractCount = 12;
-        int accountCount = 15_000;
         ReferenceDataBuilder builder = ReferenceData.builder()
                 .addProduct("P", "0.1", "0", 1_000_000, 1_000_000)
                 .addProduct("Q", "0.1", "0", 1_000_000, 1_000_000)
