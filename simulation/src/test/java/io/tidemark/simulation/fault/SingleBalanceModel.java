@@ -20,8 +20,10 @@ import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.workload.history.HistoryType;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -80,6 +82,7 @@ final class SingleBalanceModel {
     private boolean hasPriceProtection;
 
     private final Map<Long, Order> orderById = new HashMap<>();
+    private final Set<Long> autoOrderIds = new HashSet<>();
     private final PlainValuation valuation;
 
     SingleBalanceModel(Exchange exchange) {
@@ -110,7 +113,9 @@ final class SingleBalanceModel {
 
     void applySuccess(SimulatedRequest request) {
         closeEffect.run();
-        if (request instanceof SimulatedRequest.SetMark mark) {
+        if (request instanceof SimulatedRequest.NewOrder order && order.effect() == Effect.AUTO) {
+            autoOrderIds.add(order.orderId());
+        } else if (request instanceof SimulatedRequest.SetMark mark) {
             valuation.setOperatorMark(mark.contract(), mark.price());
         } else if (request instanceof SimulatedRequest.Transfer transfer) {
             cash[transfer.member()] += transfer.getSignedAmountCents();
@@ -194,7 +199,9 @@ final class SingleBalanceModel {
         } else if (order != null
                 && (event.type() == HistoryType.CANCELLED
                         || (event.type() == HistoryType.REPLACED
-                                && (event.quantity() < order.quantity() || order.unfrozenLotLoss() > 0)))) {
+                                && (event.quantity() < order.quantity()
+                                        || order.unfrozenLotLoss() > 0
+                                        || order.isOpening() != (event.effect() == Effect.OPEN))))) {
             reserves.resizeReserve(event.account(), /* availableCents= */ 0);
         }
     }
@@ -250,7 +257,9 @@ final class SingleBalanceModel {
         }
         long extraLots = Math.max(0, replace.quantity() - order.quantity());
         if (!order.isOpening() && extraLots > countUnreservedLots(order.account(), order.contract(), order.isLong())) {
-            return Reason.INSUFFICIENT_POSITION;
+            return autoOrderIds.contains(replace.orderId())
+                    ? predictConversion(replace, order)
+                    : Reason.INSUFFICIENT_POSITION;
         }
         boolean isBuy = order.isLong() == order.isOpening();
         boolean isMoreAggressive = isBuy ? replace.price() > order.price() : replace.price() < order.price();
@@ -281,6 +290,16 @@ final class SingleBalanceModel {
                         order.isLong(),
                         extraLots,
                         extraCents + addOpeningReserve(order.account(), order.contract(), order.isLong(), extraLots));
+    }
+
+    /** All open lots become opening ones. The close stays live until the engine has confirmed that. */
+    private Reason predictConversion(SimulatedRequest.Replace replace, Order close) {
+        boolean isBuy = !close.isLong();
+        long openLots = replace.quantity() - close.filledLots();
+        long lotMargin = Math.max(close.lotMargin(), computeOpeningFreeze(close.contract(), isBuy, replace.price()));
+        long extraCents = openLots * lotMargin - close.getOpenLots() * close.lotMargin();
+        long increase = addOpeningReserve(close.account(), close.contract(), isBuy, openLots);
+        return checkCredit(close.account(), close.contract(), isBuy, openLots, extraCents + increase);
     }
 
     /** Returns what {@code lots} add to the reserve, which grows by that if the request passes. */

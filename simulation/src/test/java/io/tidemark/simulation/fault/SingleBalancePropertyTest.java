@@ -20,7 +20,10 @@ class SingleBalancePropertyTest {
     private static final Duration CORRECTION_CYCLE = Duration.ofMillis(2250);
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("seedCount", 10));
+        long firstSeed = Long.getLong("firstSeed", 1);
+        LongStream seeds = LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 10));
+        // In these two, a replace turns an auto close into an opening order, or fails to.
+        return LongStream.concat(seeds, LongStream.of(13, 18)).distinct();
     }
 
     @ParameterizedTest(name = "seed {0}")
