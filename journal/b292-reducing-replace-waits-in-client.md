@@ -12,5 +12,5 @@
 
 **Cost.** Two more map operations for each replace.
 
-**Still open.** The replace of an order whose `accepted` this client has not seen still waits, as can the first reduction after a rejected replace.
+**Still open.** The replace of an order whose `accepted` this client has not seen still waits.
 `reducingReplaceOfAnEarlierClientsOrderPassesTheWaitingOrders` is expected to fail.

@@ -132,7 +132,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
             Directory.Account account, long orderId, long quantity, BigDecimal price, PendingRequests.Sender sender) {
         var request = createOrderChange(account, orderId, sender);
         Consumer<ClientCore> action = unused -> {
-            boolean isReduction = liveOrders.recordReplace(account.name(), orderId, quantity, price);
+            boolean isReduction = liveOrders.recordReplace(account.name(), orderId, quantity, price, request.response);
             backlogsByGateway.get(account.gateway()).addReplace(request, account.name(), orderId, isReduction);
         };
         submit(new Submission(request.response, action, commandQuota));

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The live orders that the events have shown. Only the I/O thread may call. */
@@ -18,11 +19,17 @@ final class LiveOrders {
         }
     }
 
-    /** {@code requestedTerms} are those of this client's latest replace, which may be unanswered. */
+    private record Replace(Terms terms, CompletableFuture<?> response) {
+        boolean isAnswered() {
+            return response.isDone() && !response.isCompletedExceptionally();
+        }
+    }
+
+    /** {@code latestReplace} is this client's. */
     private record LiveOrder(
             @Nullable String contract,
             Terms terms,
-            @Nullable Terms requestedTerms,
+            @Nullable Replace latestReplace,
             long filledQuantity) {}
 
     private final Map<Key, LiveOrder> orders = new HashMap<>();
@@ -48,16 +55,20 @@ final class LiveOrders {
     }
 
     /** Records a replace, and returns whether it only lowers the quantity, whatever the response to the previous one is. */
-    boolean recordReplace(String account, long orderId, long quantity, BigDecimal price) {
+    boolean recordReplace(
+            String account, long orderId, long quantity, BigDecimal price, CompletableFuture<?> response) {
         var key = new Key(account, orderId);
         LiveOrder order = orders.get(key);
         if (order == null) {
             return false;
         }
         var terms = new Terms(quantity, price);
-        orders.put(key, new LiveOrder(order.contract(), order.terms(), terms, order.filledQuantity()));
+        orders.put(
+                key,
+                new LiveOrder(order.contract(), order.terms(), new Replace(terms, response), order.filledQuantity()));
+        Replace previous = order.latestReplace();
         return terms.isReductionOf(order.terms())
-                && (order.requestedTerms() == null || terms.isReductionOf(order.requestedTerms()));
+                && (previous == null || previous.isAnswered() || terms.isReductionOf(previous.terms()));
     }
 
     /** After a gap in the events, any order may have ended. */
@@ -73,7 +84,7 @@ final class LiveOrders {
 
     private static @Nullable LiveOrder retainIfLive(LiveOrder order, Terms terms, long filledQuantity) {
         return filledQuantity < terms.quantity()
-                ? new LiveOrder(order.contract(), terms, order.requestedTerms(), filledQuantity)
+                ? new LiveOrder(order.contract(), terms, order.latestReplace(), filledQuantity)
                 : null;
     }
 }

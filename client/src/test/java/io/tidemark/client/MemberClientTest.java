@@ -428,6 +428,25 @@ class MemberClientTest {
         assertThat(listOrderIdsBefore(ReplaceOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
     }
 
+    @Test
+    void reductionAfterARejectedReplacePassesTheWaitingOrders() throws Exception {
+        connectWithRestingOrder();
+        var rejection = client.replaceOrder("A1", 1, 10, BigDecimal.TEN);
+        leader.expectMessage(new RequestBatchDecoder());
+        leader.sendEvent(
+                FIRST_POSITION + 2,
+                event -> event.requestId(clientId)
+                        .eventType(EventType.REPLACE_REJECTED)
+                        .orderId(1));
+        rejection.join();
+        var unusedFlood = placeOrders(2, FLOOD_ORDER_COUNT, Effect.OPEN);
+
+        var unusedResponses = List.of(client.replaceOrder("A1", 1, 9, BigDecimal.ONE), client.cancelAllOrders("A1"));
+
+        assertThat(listRequestsUpToMassCancel().indexOf(ReplaceOrderDecoder.TEMPLATE_ID))
+                .isBetween(0, 2 * SendWindow.MIN_SIZE);
+    }
+
     /** An earlier client has placed the order, with more lots at this price. */
     @Test
     @ExpectedToFail(
@@ -686,8 +705,13 @@ class MemberClientTest {
         return open;
     }
 
-    /** Order 1 has 10 lots at a price of 1. */
     private void connectWithRestingOrderAndFlood() throws Exception {
+        connectWithRestingOrder();
+        var unusedFlood = placeOrders(2, FLOOD_ORDER_COUNT, Effect.OPEN);
+    }
+
+    /** Order 1 has 10 lots at a price of 1. */
+    private void connectWithRestingOrder() throws Exception {
         connectClient(group.createConfig());
         leader.sendEvent(
                 FIRST_POSITION + 1,
@@ -696,7 +720,6 @@ class MemberClientTest {
                         .quantity(10)
                         .price(Prices.ONE));
         events.take();
-        var unusedFlood = placeOrders(2, FLOOD_ORDER_COUNT, Effect.OPEN);
     }
 
     private CompletableFuture<OrderEvent> placeAndExpectOrder(long orderId) throws InterruptedException {

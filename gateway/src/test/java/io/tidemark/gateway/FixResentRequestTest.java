@@ -242,6 +242,59 @@ class FixResentRequestTest extends GatewayFixture {
     }
 
     @Test
+    void queuedCancelLeavesTheLaterQueuedOrdersRefused() {
+        settleDay();
+        String queueTime = trader.formatTime(0);
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendMessage("F", "11=early|41=queued|55=MINI|54=1|");
+        next.sendMessage("2", "7=1|16=0|");
+        next.readMessages();
+
+        next.nextSeqNum = 1;
+        next.sendMessage("F", "43=Y|122=" + queueTime + "|11=first|41=unknown|55=MINI|54=1|");
+        next.resendOrder(2, "queued", queueTime);
+
+        next.expectMessages("35=9|11=first", "35=j|379=queued");
+    }
+
+    @Test
+    void queuedReplaceIsRefusedIfItsCancelHasOvertakenIt() {
+        settleDay();
+        String queueTime = trader.formatTime(0);
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.sendMessage("F", "11=early|41=queued|55=MINI|54=1|");
+        next.sendMessage("2", "7=1|16=0|");
+        next.readMessages();
+
+        next.nextSeqNum = 1;
+        next.sendMessage("G", "43=Y|122=" + queueTime + "|11=queued|41=a" + TERMS);
+
+        next.expectMessages("35=j|379=queued");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "B341: a cancel that names a queued replace, and overtakes it, is rejected and leaves the order live",
+            withExceptions = AssertionError.class)
+    void cancelThatOvertakesAQueuedReplaceIsNotRejected() {
+        settleDay();
+        FixTestConnection previous = trader.reconnect().sendLogon("");
+        previous.sendOrder("live", 1, "100");
+        previous.disconnect();
+        advanceTime(Duration.ofMillis(1));
+        String queueTime = previous.formatTime(0);
+
+        FixTestConnection next = previous.reconnect().sendLogon("");
+        next.sendMessage("F", "11=early|41=queued|55=MINI|54=1|");
+        next.sendMessage("2", "7=1|16=0|");
+        next.nextSeqNum = 1;
+        next.sendMessage("G", "43=Y|122=" + queueTime + "|11=queued|41=live" + TERMS);
+
+        assertThat(next.readMessages()).noneMatch(message -> message.startsWith("35=9|"));
+    }
+
+    @Test
     void massCancelOfTheOldSequenceRefusesNoQueuedOrder() {
         FixTestConnection previous = trader.reconnect().sendLogon("");
         previous.sendMessage("q", "11=all|530=7|");

@@ -54,11 +54,13 @@ final class AppliedRequests {
     /** Call this if the request that was added last may refer to an order which the gateway has not received. */
     void recordUnmatchedCancel() {
         Range range = ranges.get(rangeCount - 1);
-        cancelSeqNum = range.lastSeqNum;
-        cancelTimeUs = range.lastTimeUs;
+        if (!isOvertakenByCancel(range.lastSeqNum, range.lastTimeUs)) {
+            cancelSeqNum = range.lastSeqNum;
+            cancelTimeUs = range.lastTimeUs;
+        }
     }
 
-    /** Returns whether such a request has overtaken the resent order with {@code seqNum} and {@code timeUs}. */
+    /** Returns whether such a request has overtaken the resent request with {@code seqNum} and {@code timeUs}. */
     boolean isOvertakenByCancel(long seqNum, long timeUs) {
         return seqNum < cancelSeqNum && timeUs <= cancelTimeUs;
     }

@@ -256,7 +256,7 @@ final class FixSessionProtocol {
 
     /**
      * Returns false for a resent request that may have been applied before, under another number or in a lost history, and for a
-     * resent order whose cancel may have been.
+     * resent order or replace whose cancel may have been.
      */
     private boolean admitRequest(FixSession session, InboundMessage request) throws InvalidFieldException {
         AppliedRequests applied = session.appliedRequests;
@@ -272,14 +272,15 @@ final class FixSessionProtocol {
         if (!isResent || timeUs > session.resendCutoffTimeUs) {
             applied.addRequest(seqNum, timeUs);
             boolean isOvertaken = isResent
-                    && request.getType() == FIX44MsgTypes.NewOrderSingle
+                    && (request.getType() == FIX44MsgTypes.NewOrderSingle
+                            || request.getType() == FIX44MsgTypes.OrderCancelReplaceRequest)
                     && applied.isOvertakenByCancel(seqNum, timeUs);
             if (isOvertaken) {
                 rejectType(
                         session,
                         request,
                         BusinessRejectReasonValues.Other,
-                        "a cancel or replace with a higher MsgSeqNum was applied first and may refer to this order, so it is not entered");
+                        "a cancel or replace with a higher MsgSeqNum was applied first and may refer to this request, so it is not applied");
             }
             return !isOvertaken;
         }
