@@ -167,6 +167,10 @@ public final class MemoryBudget {
         return replayerCount;
     }
 
+    ReplayerHeapCheck createReplayerHeapCheck() {
+        return new ReplayerHeapCheck(gatewayCount);
+    }
+
     /** Returns the largest retention of each replica's log whose index fits. */
     long getMaxRetentionBytes() {
         return maxRetentionBytes;

@@ -211,7 +211,8 @@ public final class Node implements AutoCloseable {
                 exchange,
                 opening,
                 memory,
-                new ReplayerCache<>(memory.getReplayerCount(), ReplayerCache.DEFAULT_MIN_TURN),
+                new ReplayerCache<>(
+                        memory.getReplayerCount(), ReplayerCache.DEFAULT_MIN_TURN, memory.createReplayerHeapCheck()),
                 inputBudget,
                 new HttpQuotas(inputBudget),
                 new ApiContext(resources.add(

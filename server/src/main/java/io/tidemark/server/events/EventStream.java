@@ -41,6 +41,8 @@ public final class EventStream {
 
     private final EventRing ring;
     private final EventArchive archive;
+    private final BooleanSupplier canReplay;
+    private final EventArchive gapArchive;
     private final Worker worker;
     private final FairExecutor archiveExecutor;
     private final Supplier<BooleanSupplier> repairStarter;
@@ -56,8 +58,19 @@ public final class EventStream {
     private int reservedChunkBytes;
     private int archiveReaderCount;
 
+    /** Whether {@link #archive} serves the current readers. It is decided for the first, whose copy then fills the heap. */
+    private boolean isReplaying;
+
     /** {@code repairStarter} starts a repair of the log that {@code archive} reads, and its result tells whether that has finished. */
-    public EventStream(EventRing ring, EventArchive archive, Worker worker, Supplier<BooleanSupplier> repairStarter) {
+    public EventStream(
+            EventRing ring,
+            EventArchive archive,
+            BooleanSupplier canReplay,
+            EventArchive gapArchive,
+            Worker worker,
+            Supplier<BooleanSupplier> repairStarter) {
+        this.canReplay = canReplay;
+        this.gapArchive = gapArchive;
         this.repairStarter = repairStarter;
         this.ring = ring;
         this.archive = archive;
@@ -220,19 +233,22 @@ public final class EventStream {
             }
             // Each reader takes a part of what is left, so that clients that have stopped reading cannot exhaust it.
             reserveChunkBytes(Math.max(MIN_CHUNK_BYTES, (CHUNK_BUDGET_BYTES - reservedChunkBytes) / 4));
+            isReplaying = archiveReaderCount == 0 ? canReplay.getAsBoolean() : isReplaying;
             archiveReaderCount += isArchiveReader ? 0 : 1;
 
             isArchiveReader = true;
             isAwaitingChunk = true;
             long firstPosition = position;
             int maxByteCount = chunkBytes;
-            archiveExecutor
-                    .createWorker(user, worker.loop())
-                    .submit(
-                            () -> isClosed
-                                    ? new EventChunk(List.of(), firstPosition, /* isGap= */ false)
-                                    : archive.readChunk(firstPosition, memberFilter, maxByteCount),
-                            this::onChunk);
+            EventArchive source = isReplaying ? archive : gapArchive;
+            Worker sourceWorker = isReplaying
+                    ? archiveExecutor.createWorker(user, worker.loop())
+                    : new Worker(worker.loop(), worker.loop());
+            sourceWorker.submit(
+                    () -> isClosed
+                            ? new EventChunk(List.of(), firstPosition, /* isGap= */ false)
+                            : source.readChunk(firstPosition, memberFilter, maxByteCount),
+                    this::onChunk);
             return NO_DEADLINE;
         }
 

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the copies of their state with which the gateways of a process regenerate events. They take turns. Thread-safe. */
@@ -19,6 +20,7 @@ public final class ReplayerCache<T> {
 
     private final int maxCount;
     private final long minTurnNs;
+    private final BooleanSupplier heapCheck;
     private final Semaphore permits;
 
     /** Least recently used first. */
@@ -30,14 +32,16 @@ public final class ReplayerCache<T> {
     private int busyCount;
 
     /** No replayer is evicted within {@code minTurn} of its first release. */
-    public ReplayerCache(int maxCount, Duration minTurn) {
+    public ReplayerCache(int maxCount, Duration minTurn, BooleanSupplier heapCheck) {
+        this.heapCheck = heapCheck;
         this.maxCount = maxCount;
         minTurnNs = minTurn.toNanos();
         permits = new Semaphore(maxCount, /* fair= */ true);
     }
 
-    public int getMaxCount() {
-        return maxCount;
+    /** Returns whether the budget has a replayer at all, and the heap has room for one now. */
+    public boolean canOpenReplayer() {
+        return maxCount > 0 && heapCheck.getAsBoolean();
     }
 
     /** Blocks until {@code owner} may hold a replayer, and returns its previous one unless that was evicted. */

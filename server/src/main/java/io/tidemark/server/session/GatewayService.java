@@ -18,7 +18,6 @@ import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.config.Setting;
-import io.tidemark.server.events.EventArchive;
 import io.tidemark.server.events.EventRing;
 import io.tidemark.server.events.EventStream;
 import io.tidemark.server.events.GapOnlyArchive;
@@ -67,17 +66,15 @@ public final class GatewayService extends RoleService {
         ring = new EventRing(context.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         Function<GatewayListener, PredecessorFactory> predecessors =
                 listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
-        boolean canReplay = replayers.getMaxCount() > 0;
-        EventArchive archive = canReplay
-                ? new LogEventArchive(
-                        context.environment().disk(),
-                        context.layout().getGroupCount(),
-                        factory,
-                        predecessors,
-                        replayers)
-                : new GapOnlyArchive(this::getReplica);
-        Worker worker = canReplay ? archiveWorker : new Worker(archiveWorker.loop(), archiveWorker.loop());
-        eventStream = new EventStream(ring, archive, worker, () -> getReplica().requestHistoryRepair());
+        var archive = new LogEventArchive(
+                context.environment().disk(), context.layout().getGroupCount(), factory, predecessors, replayers);
+        eventStream = new EventStream(
+                ring,
+                archive,
+                replayers::canOpenReplayer,
+                new GapOnlyArchive(this::getReplica),
+                archiveWorker,
+                () -> getReplica().requestHistoryRepair());
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
         admissionControl = new AdmissionControl(

@@ -26,8 +26,13 @@ class EventStreamTest {
     private final Queue<Runnable> reads = new ArrayDeque<>();
     private final List<Client> clients = new ArrayList<>();
     private final EventRing ring = new EventRing(16);
-    private final EventStream stream =
-            new EventStream(ring, new GapArchive(), new Worker(reads::add, completions::add), () -> () -> true);
+    private final EventStream stream = new EventStream(
+            ring,
+            new GapArchive(),
+            () -> true,
+            new GapArchive(),
+            new Worker(reads::add, completions::add),
+            () -> () -> true);
     private long nowNs;
     private int readCount;
 

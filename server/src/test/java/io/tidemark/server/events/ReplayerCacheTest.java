@@ -7,7 +7,7 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 class ReplayerCacheTest {
-    private final ReplayerCache<String> cache = new ReplayerCache<>(2, Duration.ZERO);
+    private final ReplayerCache<String> cache = new ReplayerCache<>(2, Duration.ZERO, () -> true);
 
     @Test
     void furtherOwnerEvictsTheLeastRecentlyUsedReplayer() {
@@ -39,7 +39,7 @@ class ReplayerCacheTest {
 
     @Test
     void ownerKeepsItsReplayerBetweenTheChunksOfItsTurn() throws InterruptedException {
-        var sharedCache = new ReplayerCache<String>(1, Duration.ofDays(1));
+        var sharedCache = new ReplayerCache<String>(1, Duration.ofDays(1), () -> true);
         sharedCache.acquireReplayer("first");
         sharedCache.releaseReplayer("first", "copy");
         var competitor = new Thread(() -> {

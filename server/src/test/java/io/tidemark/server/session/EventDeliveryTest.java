@@ -165,6 +165,21 @@ class EventDeliveryTest {
     }
 
     @Test
+    void heapThatHasFilledSinceTheStartGivesAGapInsteadOfACopy() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of("event_ring_capacity", "128"));
+        TestClient trader = servers.openSession(GATEWAY, "ALPHA");
+        trader.sendOrders(ALPHA_ACCOUNT, 200);
+        trader.awaitEvents(200);
+        assertThat(servers.openSession(GATEWAY, "ALPHA").awaitEvents(200)).isEqualTo(trader.events);
+        servers.runFor(Duration.ofMillis(100));
+
+        servers.fillHeaps();
+        TestClient late = servers.openSession(GATEWAY, "ALPHA");
+
+        assertThat(late.awaitFrame(new ResumeGapDecoder()).nextPosition()).isEqualTo(200);
+    }
+
+    @Test
     void quietMemberLearnsThePositionAndANewSessionMaySkipThePast() throws IOException {
         var servers = new SimulatedServers(directory, Map.of());
         TestClient quiet = servers.openSession(GATEWAY, "BETA");

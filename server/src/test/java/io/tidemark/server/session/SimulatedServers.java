@@ -81,6 +81,7 @@ public final class SimulatedServers {
     private long backgroundTaskNs;
     private long backgroundEndNs;
     private boolean isArchiveStalled;
+    private boolean isHeapFull;
 
     public SimulatedServers(Path directory, Map<String, String> settings) throws IOException {
         this(directory, settings, /* replayerCount= */ 1);
@@ -123,6 +124,11 @@ public final class SimulatedServers {
     /** From now on all workers share one simulated thread, on which each task takes {@code duration}. */
     void setBackgroundTaskDuration(Duration duration) {
         backgroundTaskNs = duration.toNanos();
+    }
+
+    /** From now on no heap has room for a copy of a gateway. */
+    void fillHeaps() {
+        isHeapFull = true;
     }
 
     /** From now on no task of an archive volume completes. */
@@ -231,7 +237,7 @@ public final class SimulatedServers {
                         environment,
                         Long.MAX_VALUE),
                 worker,
-                new ReplayerCache<>(replayerCount, Duration.ZERO),
+                new ReplayerCache<>(replayerCount, Duration.ZERO, () -> !isHeapFull),
                 createArchiveDisk(environment.disk()));
         var authenticator = new Authenticator(NodeCredentials.generate(credentials), TokenEdits.NONE, service);
         servers.put(
