@@ -272,6 +272,48 @@ class MarkStabilityTest {
     }
 
     @Test
+    void markedMonthsFollowALeadWithABasisToTheLimitAndBack() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "108");
+        List<String> contracts = List.of("NEXT", "FRONT", "BACK");
+        contracts.forEach(contract -> market.completeCommand(createMark(contract, "108")));
+
+        market.openLots("NEXT", 1_000, "80");
+        market.assertMarks("80", "80", "80");
+
+        contracts.forEach(contract -> market.completeCommand(createMark(contract, "80")));
+        market.openLots("NEXT", 1_000, "100");
+        market.assertMarks("100", "100", "100");
+    }
+
+    @Test
+    void markThatTheLeadHasReachedMakesNoBasisOfALaterFall() {
+        market.completeCommand(createMark("NEXT", "95"));
+        market.openLots("FRONT", 1_000, "95");
+        market.closeLots("NEXT", 1_000, "88");
+
+        market.openLots("NEXT", 3_000, "88");
+
+        market.assertMarks("88", "88", "88");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B352: a mark toward the price of a lead with a basis counts as a new distance, not as a move",
+            withExceptions = AssertionError.class)
+    void markThatAnticipatesAMoveOfALeadWithABasisCountsOnce() {
+        market.closeLots("NEXT", 500, "93");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "93");
+        market.completeCommand(createMark("BACK", "93"));
+
+        market.openLots("NEXT", 1_000, "86");
+
+        market.assertMarks("93", "86", "93");
+    }
+
+    @Test
     void rollBackKeepsALargeChangeOfTheDistance() {
         market.closeLots("NEXT", 500, "108");
         market.openLots("FRONT", 500, "100");

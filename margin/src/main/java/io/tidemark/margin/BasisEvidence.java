@@ -143,7 +143,9 @@ final class BasisEvidence {
         long basis = events.getBasis(contract);
         long distanceBefore;
         if (anchor.stamp() <= stamp && !events.isAfterAnchor(window, before, contract)) {
-            distanceBefore = anchor.getDistance();
+            distanceBefore = areBothMarked
+                    ? anchor.getDistance()
+                    : selectMedian(basis, anchor.getDistance(), anchor.price() - impliedPrice);
         } else if (window.isAtOrAfter(before, anchor.closedDay(), 0)) {
             long distanceAtTrade = window.getLimitVersion(before) == TradeWindow.NOT_LEAD
                     ? window.getPrice(before) - window.getImpliedPrice(before)

@@ -179,7 +179,7 @@ public final class MarkCalculator {
         prices.addValue(
                 anchor.price() == anchor.impliedPrice()
                         ? defaultPrice
-                        : carryPrice(anchor.price(), leadAverage - anchor.impliedPrice(), defaultPrice),
+                        : carryPrice(anchor.price(), defaultPrice - basis - anchor.impliedPrice(), defaultPrice),
                 missingShare);
         return prices.takeMedian();
     }
@@ -254,10 +254,14 @@ public final class MarkCalculator {
                 impliedPrice, selectMedian(impliedPrice, priceWithBasis, anchor.price()) - impliedPrice);
     }
 
+    /** For a contract with a basis, the result may lie beyond a limit. */
     private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice) {
         Contract target = terms.getWidestTerms(contract);
-        return target.roundToward(
-                convertPrice(target, terms.getWidestTerms(lead), leadPrice, anchorPrice), anchorPrice);
+        Contract source = terms.getWidestTerms(lead);
+        long price = events.getBasis(contract) == 0
+                ? convertPrice(target, source, leadPrice, anchorPrice)
+                : convertBeyondLimits(target, source, leadPrice);
+        return target.roundToward(price, anchorPrice);
     }
 
     /**
@@ -316,8 +320,7 @@ public final class MarkCalculator {
                     && events.isAfterAnchor(window, index, contract)
                     && window.hasSameTerms(index, newest));
             for (int value = 0; value < prices.getValueCount(); value++) {
-                long price = addBasis(
-                        contract, convertLeadPrice(contract, window, newest, prices.getValue(value)), basis, newest);
+                long price = convertLeadPrice(contract, window, newest, prices.getValue(value), basis);
                 quotient += price / FULL_SHARE * prices.getWeight(value);
                 remainder += price % FULL_SHARE * prices.getWeight(value);
             }
@@ -341,11 +344,33 @@ public final class MarkCalculator {
                 .clampToLimits(price + basis, events.getAnchor(contract).price());
     }
 
-    /** Returns what {@code price}, in the contract and under the limits of the trade at {@code index}, implies for {@code contract}. */
-    private long convertLeadPrice(int contract, TradeWindow window, int index, long price) {
-        return window.getContract(index) == contract
-                ? price
-                : convertPrice(contract, window.getContract(index), price, window.getLimitVersion(index));
+    /**
+     * Returns what {@code price}, in the contract and under the limits of the trade at {@code index}, implies for {@code contract} with
+     * {@code basis}. Only the sum stops at the limits.
+     */
+    private long convertLeadPrice(int contract, TradeWindow window, int index, long price, long basis) {
+        int traded = window.getContract(index);
+        int limitVersion = window.getLimitVersion(index);
+        if (traded == contract) {
+            return addBasis(contract, price, basis, index);
+        }
+        return basis == 0
+                ? convertPrice(contract, traded, price, limitVersion)
+                : addBasis(
+                        contract,
+                        convertBeyondLimits(
+                                terms.getTerms(contract, limitVersion), terms.getTerms(traded, limitVersion), price),
+                        basis,
+                        index);
+    }
+
+    /** Stops where no basis, which is at most the range of the limits, brings the price back within them. */
+    private static long convertBeyondLimits(Contract target, Contract traded, long price) {
+        long range = target.upperLimit() - target.lowerLimit();
+        return selectMedian(
+                target.lowerLimit() - range,
+                target.upperLimit() + range,
+                target.followMove(target.settlementPrice(), traded, traded.settlementPrice(), price));
     }
 
     private long convertPrice(int contract, int traded, long price, int limitVersion) {

@@ -168,7 +168,7 @@ final class MarkReplay {
             visitLatest(
                     leadTrades.subList(0, leadTradeCount),
                     FULL_SHARE,
-                    (trade, share) -> moves.add(addBasis(contract, convertPrice(trade, contract), basis)
+                    (trade, share) -> moves.add(convertWithBasis(trade, contract, basis)
                             .subtract(start)
                             .multiply(BigDecimal.valueOf(share))));
             return ProductTrades.roundAverage(contract, start, moves.stream().reduce(ZERO, BigDecimal::add));
@@ -188,6 +188,14 @@ final class MarkReplay {
         return trade.contract().equals(contract)
                 ? price
                 : ProductTrades.computeImpliedPrice(contract, trade.contract(), price);
+    }
+
+    private static BigDecimal convertWithBasis(Trade trade, Contract contract, BigDecimal basis) {
+        BigDecimal price = basis.signum() == 0 || trade.contract().equals(contract)
+                ? convertPrice(trade, contract)
+                : ProductTrades.computeUnlimitedPrice(
+                        contract, trade.contract(), trade.price().subtract(trade.basis()));
+        return addBasis(contract, price, basis);
     }
 
     private static BigDecimal addBasis(Contract contract, BigDecimal price, BigDecimal basis) {

@@ -63,15 +63,21 @@ final class ProductTrades {
 
     /** Returns the price of {@code contract} that a trade of {@code traded} at {@code price} implies. */
     static BigDecimal computeImpliedPrice(Contract contract, Contract traded, BigDecimal price) {
+        return computeUnlimitedPrice(contract, traded, price)
+                .max(contract.lowerLimit())
+                .min(contract.upperLimit());
+    }
+
+    /** Like {@link #computeImpliedPrice}, but does not stop at the daily limits. */
+    static BigDecimal computeUnlimitedPrice(Contract contract, Contract traded, BigDecimal price) {
         boolean isRatio = Stream.of(contract, traded)
                 .allMatch(each -> each.lowerLimit().signum() >= 0
                         && each.settlementPrice().signum() > 0);
-        BigDecimal implied = isRatio
+        return isRatio
                 ? contract.settlementPrice()
                         .multiply(price)
                         .divide(traded.settlementPrice(), PRICE_SCALE, RoundingMode.FLOOR)
                 : contract.settlementPrice().add(price.subtract(traded.settlementPrice()));
-        return implied.max(contract.lowerLimit()).min(contract.upperLimit());
     }
 
     /** The trade happened no later than {@code receivedUs}. */

@@ -102,7 +102,11 @@ final class PlainMarks {
         Contract target = data.getContract(contract);
         Contract source = data.getContract(lead);
         long impliedPrice = target.followMove(target.settlementPrice(), source, source.settlementPrice(), leadPrice);
-        return target.roundToward(target.clampToLimits(impliedPrice, anchorPrice), anchorPrice);
+        return target.roundToward(
+                getBasis(contract) == 0
+                        ? target.clampToLimits(impliedPrice, anchorPrice)
+                        : convertBeyondLimits(lead, leadPrice, contract),
+                anchorPrice);
     }
 
     void addTrade(AuditedEvent first, AuditedEvent second) {
@@ -150,7 +154,7 @@ final class PlainMarks {
                                         trade.price(), adjusted, trade.price() + implied - trade.impliedPrice())),
                         share,
                         Long::sum));
-        sharesByPrice.merge(carryAnchor(contract, adjusted), missingShare, Long::sum);
+        sharesByPrice.merge(carryAnchor(contract, adjusted, adjusted - getBasis(contract)), missingShare, Long::sum);
         return findWeightedMedian(sharesByPrice);
     }
 
@@ -170,14 +174,14 @@ final class PlainMarks {
                 .filter(trade -> trade.isLead() && trade.contract() == contract)
                 .mapToLong(Trade::share)
                 .sum();
-        return getBasis(contract) == 0 && ownLeadShare >= FULL_SHARE ? average : carryAnchor(contract, average);
+        return getBasis(contract) == 0 && ownLeadShare >= FULL_SHARE
+                ? average
+                : carryAnchor(contract, average, average);
     }
 
-    private long carryAnchor(int contract, long target) {
+    private long carryAnchor(int contract, long target, long average) {
         long distance = getAnchorDistance(contract);
-        return distance == 0
-                ? target
-                : computeMedian(LongStream.of(anchors[contract], target, averageLeadTrades(contract, 0) + distance));
+        return distance == 0 ? target : computeMedian(LongStream.of(anchors[contract], target, average + distance));
     }
 
     private long getBasis(int contract) {
@@ -278,7 +282,10 @@ final class PlainMarks {
         long distanceBefore = anchorNumbers[contract] < number
                         && before.filter(trade -> trade.number() > anchorNumbers[contract])
                                 .isEmpty()
-                ? getAnchorDistance(contract)
+                ? (areBothMarked
+                        ? getAnchorDistance(contract)
+                        : computeMedian(
+                                LongStream.of(basis, getAnchorDistance(contract), anchors[contract] - impliedPrice)))
                 : before.map(trade -> {
                             long distanceAtTrade =
                                     trade.isLead() ? trade.basis() : trade.price() - trade.impliedPrice();
@@ -305,8 +312,8 @@ final class PlainMarks {
         visitLatest(
                 streamTrades(contract).filter(Trade::isLead),
                 FULL_SHARE,
-                (trade, share) -> moveSum[0] = moveSum[0].add(
-                        BigInteger.valueOf(addBasis(contract, convertPrice(trade, contract), basis) - anchor)
+                (trade, share) -> moveSum[0] =
+                        moveSum[0].add(BigInteger.valueOf(convertWithBasis(trade, contract, basis) - anchor)
                                 .multiply(BigInteger.valueOf(share))));
         long move = moveSum[0].divide(BigInteger.valueOf(FULL_SHARE)).longValueExact();
         return data.getContract(contract).roundToward(anchor + move, anchor);
@@ -314,6 +321,23 @@ final class PlainMarks {
 
     private long addBasis(int contract, long price, long basis) {
         return basis == 0 ? price : data.getContract(contract).clampToLimits(price + basis, anchors[contract]);
+    }
+
+    private long convertWithBasis(Trade trade, int contract, long basis) {
+        long price = basis == 0 || trade.contract() == contract
+                ? convertPrice(trade, contract)
+                : convertBeyondLimits(trade.contract(), trade.price() - trade.basis(), contract);
+        return addBasis(contract, price, basis);
+    }
+
+    private long convertBeyondLimits(int tradedIndex, long price, int index) {
+        Contract contract = data.getContract(index);
+        Contract traded = data.getContract(tradedIndex);
+        long range = contract.upperLimit() - contract.lowerLimit();
+        return computeMedian(LongStream.of(
+                contract.lowerLimit() - range,
+                contract.upperLimit() + range,
+                contract.followMove(contract.settlementPrice(), traded, traded.settlementPrice(), price)));
     }
 
     private long convertPrice(Trade trade, int index) {
