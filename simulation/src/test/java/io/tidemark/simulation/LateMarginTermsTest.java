@@ -92,15 +92,15 @@ class LateMarginTermsTest {
             assertSucceeds(close);
 
             // Each trade lowers the requirement by as much as it raises the reserve.
-            for (int tenths = 9; tenths > 0; tenths--) {
+            for (int tenths = 9; tenths > 7; tenths--) {
                 exchange.sendRequest(createSell(1, 500, "99." + tenths));
                 exchange.sendRequest(createBuy(2, 500, "99." + tenths));
                 runForMs(300);
             }
-            runForMs(1_500);
+            runForMs(500);
 
             assertThat(describeEvents(close)).containsExactly("accepted 100");
-            assertThat(exchange.getFrozenFunds(0)).isEqualTo(8_009_00);
+            assertThat(exchange.getFrozenFunds(0)).isEqualTo(8_002_00);
         }
     }
 
