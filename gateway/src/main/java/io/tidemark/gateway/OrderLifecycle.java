@@ -297,12 +297,11 @@ final class OrderLifecycle {
         endOrder(order, account);
     }
 
-    /** Stops counting the account's losses that the marks have since reached, because the equity has them. Returns whether any had. */
-    boolean lowerUnfrozenLosses(AccountState account) {
+    /** Stops counting the account's losses that the marks have since reached, because the equity has them. */
+    void lowerUnfrozenLosses(AccountState account) {
         if (positions.getLiveOrders().losses().isEmpty(account.index)) {
-            return false;
+            return;
         }
-        boolean hasChanged = false;
         for (Order close : orders.streamOrders(account).toList()) {
             // An outdated mark proves nothing about a loss.
             if (close.reservedLossLots == 0 || !engines.isResponsive(close.contract)) {
@@ -315,9 +314,8 @@ final class OrderLifecycle {
                             limitUnfrozenLoss(close, version.unfrozenLotLoss, version.price, version.lotMargin);
                 }
             }
-            hasChanged |= updateUnfrozenLoss(close, account);
+            updateUnfrozenLoss(close, account);
         }
-        return hasChanged;
     }
 
     /** Makes the close reserves count the unfrozen losses of the restored orders. The marks must be restored first. */

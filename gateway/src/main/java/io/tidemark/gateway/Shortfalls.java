@@ -48,7 +48,9 @@ final class Shortfalls {
             return;
         }
         for (AccountState account : member.accounts) {
-            if (account.closeReserve > 0 && lifecycle.lowerUnfrozenLosses(account)) {
+            // The shortfall precedes the review that follows new marks.
+            if (account.closeReserve > 0) {
+                lifecycle.lowerUnfrozenLosses(account);
                 reserves.releaseExcess(account);
             }
         }

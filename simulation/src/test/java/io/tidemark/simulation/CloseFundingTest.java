@@ -128,6 +128,20 @@ class CloseFundingTest {
         }
 
         @Test
+        void reserveOfAnEarlierMarkCausesNoShortfall() {
+            assertSucceeds(createCounterOrder(X1, Side.SELL, 1, "100"), createBuy(0, 1, "100"));
+            assertSucceeds(createClose(X1, Side.SELL, 40, "150"));
+            var order = createBuy(0, 11, "80");
+            assertSucceeds(order);
+
+            // The equity falls by 100, and the reserve by 380.
+            assertSucceeds(createMark("90"));
+            runForMs(1_000);
+
+            assertThat(describeEvents(order)).containsExactly("accepted 11");
+        }
+
+        @Test
         void higherMarkRaisesTheReserve() {
             assertSucceeds(createClose(X1, Side.SELL, 20, "150"), createMark("140"));
             runForMs(1_000);
