@@ -21,3 +21,9 @@ In between, at a802498, two of three runs overloaded (B181), and the audit of al
 
 The hedged drain passes again with its original bound, but it already did before that fix, so that may be chance. The case with short-lived quotes is still expected to fail, and fails without the wait too.
 A shard's entries still take about three times as long to apply as in 0.3.0, and a correction pass twice as long.
+
+## After the second fix of B181
+
+A profile at full size showed that the shard takes about the CPU time of 0.3.0, in fewer entries. The overloads were [B181](b181-slower-maker-gateways.md).
+The 30 seeds of short-lived quotes have 65 false rejects, 52 of them blocked replaces, against 64 and 55 for 0.3.0. So in simulated time the difference is within what a new message redraws, although the one seed of the original case still fails.
+What is left at full size comes from CPU time, above all in the first second. docs/performance.md has the figures.
