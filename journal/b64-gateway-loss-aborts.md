@@ -8,3 +8,9 @@
 - **Evidence.** One run of each fault with 2 gateways, 2 engines, 2 shards and 500 orders/s, on a machine with a load of 70 to 110 on 32 cores. All nine passed the audit, and
   the seven partitions and `kill` met every target. In the `pause` run, with a median accept of 258 ms, the 13 s of the fault ended without a fence; a second run, with 25 ms, met every target.
   The fences came 8.1 to 9.9 s after the fault.
+- **With 220 members** and 90,000 accounts on 8 gateways, 4 engines and 2 shards (42 processes on 32 cores), at 30,000 orders/s, commit 463d107 passed all nine audits, and met every target with eight faults.
+  `one-shard` also met them at 60,000 orders/s, but rejected 156,000 orders as `overloaded`. With 204 processes at 100,000 orders/s, the p99 was 2 to 3 s before the fault, and no fence came within its 13 s.
+  So it was in one of nine runs of 21 processes on 8 cores.
+- **Open: `pause` misses a target in 2 of 4 such runs.** One shard acknowledges its withdrawal at once, 6 s before the fence. The audit's recall check passes, and in the run whose figures were kept, the gateway had funds of only 222 members.
+  So it probably had no slice of that member, which sends no order, and the scenario's premise is false. Why the slice was gone is not confirmed; a sweep during a slow start would explain it.
+  A resting order of each withdrawing member at that gateway would make the premise hold. That is not done.
