@@ -33,6 +33,7 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import quickfix.field.MsgType;
+import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.TransactTime;
 
 /**
@@ -47,6 +48,7 @@ public final class FixClient implements AutoCloseable {
     private final Queue<Message> sentRejects = new ConcurrentLinkedQueue<>();
     private final SocketInitiator initiator;
     private final Session session;
+    private volatile boolean hasReceivedLogon;
 
     private FixClient(SessionSettings settings, SessionID sessionId) throws Exception {
         initiator = new SocketInitiator(
@@ -59,7 +61,10 @@ public final class FixClient implements AutoCloseable {
         session = Session.lookupSession(sessionId);
     }
 
-    /** Logs on and waits for the response. {@code senderCompId} must be unique among the open clients of this JVM. */
+    /**
+     * Logs on and waits for the response. {@code senderCompId} must be unique among the open clients of this JVM. A
+     * {@code 141=Y} in {@code logonFields} resets the sequences once, and later connections continue them.
+     */
     public static FixClient logOn(
             TestCluster cluster, int gateway, String member, String senderCompId, String... logonFields)
             throws Exception {
@@ -199,23 +204,27 @@ public final class FixClient implements AutoCloseable {
 
         @Override
         public void fromAdmin(Message message, SessionID sessionId) {
-            if (isReject(message)) {
+            if (hasType(message, MsgType.LOGON)) {
+                hasReceivedLogon = true;
+            } else if (hasType(message, MsgType.REJECT)) {
                 received.add(message);
             }
         }
 
         @Override
         public void toAdmin(Message message, SessionID sessionId) {
-            if (isReject(message)) {
+            if (hasType(message, MsgType.LOGON) && hasReceivedLogon) {
+                message.removeField(ResetSeqNumFlag.FIELD);
+            } else if (hasType(message, MsgType.REJECT)) {
                 sentRejects.add(message);
             }
         }
 
-        private static boolean isReject(Message message) {
+        private static boolean hasType(Message message, String type) {
             return message.getHeader()
                     .getOptionalString(MsgType.FIELD)
                     .orElseThrow()
-                    .equals(MsgType.REJECT);
+                    .equals(type);
         }
     }
 }

@@ -120,6 +120,9 @@ class StoredDataTest {
             for (String report : unconfirmedReports) {
                 seller.expectMessage(report);
             }
+            // A handover of the leadership, or a stall of the machine, can end the connection at any time.
+            seller.dropConnection();
+            seller.reconnect();
             seller.sendMessage(MsgType.ORDER_CANCEL_REQUEST, "11=third|41=second|55=X1|54=2|38=2");
             seller.expectMessage("150=4|41=second|38=2|44=120");
         }
