@@ -10,5 +10,14 @@
 
 **Test.** `CloseFundingTest.fillsDoNotPostponeTheCancelOfAnUnfundedClose`. **Script.** The tester's `fills_keep_unfunded_close_alive` passes.
 
-**Limits.** Fills within that first second can use up the deficit, after which the reserve covers the remaining lots and the close stays. Only the shard's shortfall then cancels it.
-Such fills could as well have taken the whole close. `fillThatUsesUpTheDeficitDoesNotKeepTheClose` shows that, and is expected to fail. **Cost.** None.
+**The first fix was incomplete.** One large fill in the first second still kept the close. The gateway compared the whole reserve with the need of the remaining lots,
+so what the filled lots had used counted twice, and hid the deficit.
+
+**Second fix.** Each search first returns to the shard what the fills since the last one have added to the requirement at the current marks, with their unfrozen loss (`UnchargedFills`).
+A fill thus leaves the deficit as it was, whether or not a review has found it yet. An estimate had the same mistake, so its fills are kept until its search.
+
+**Tests.** `CloseFundingTest.fillThatUsesUpTheDeficitDoesNotKeepTheClose` and `EstimatedReserveFundingTest`. The tester's script also passes with `single`.
+
+**Limits.** The close can still trade until its cancel, within the promised 1 s.
+
+**Cost.** Two passes over the portfolio with each search that follows a fill, if the account has a reserve and further live closes. No message is added. The gateway's snapshot has the uncharged fills.

@@ -50,6 +50,7 @@ final class CloseReserves {
     private final Holder holder;
     private final SpreadExits exits;
     private final CloseSearches searches;
+    private final UnchargedFills unchargedFills;
     private final CloseCancels cancels;
     private final FencedHedges fencedHedges;
     private final Consumer<GatewayMember> revaluationRequester;
@@ -71,6 +72,7 @@ final class CloseReserves {
         this.positions = positions;
         this.holder = holder;
         exits = new SpreadExits(contracts, positions, permits);
+        unchargedFills = new UnchargedFills(contracts, positions);
         searches = new CloseSearches(positions, accounts.getAccounts().size());
     }
 
@@ -380,13 +382,24 @@ final class CloseReserves {
      *
      * @param isWithheld whether the shard withholds the margin that the fill frees, for the current epoch
      * @param hadUnfrozenLoss whether the reserve counted a loss for the lots, which no estimate follows
+     * @param lossCents the part of that loss that the fill has incurred
      */
     long onFilled(
-            AccountState account, Order order, int lots, long price, boolean isWithheld, boolean hadUnfrozenLoss) {
+            AccountState account,
+            Order order,
+            int lots,
+            long price,
+            boolean isWithheld,
+            boolean hadUnfrozenLoss,
+            long lossCents) {
         if (account.isExitingSpread) {
             exits.onFilled(account, order, lots, price);
         } else if (account.closingLots == 0 && !hasReserve(account)) {
             return 0;
+        }
+        dropFencedReserve(account);
+        if (order.epoch == holder.getEpoch()) {
+            unchargedFills.addFill(order, lots);
         }
         if (!canEstimate(account)) {
             if (account.isExitingSpread) {
@@ -396,6 +409,7 @@ final class CloseReserves {
         } else if (!hadUnfrozenLoss && tryEstimateFill(account, order, lots)) {
             return 0;
         }
+        chargeFills(account, order.epoch == holder.getEpoch() ? lossCents : 0);
         long deficit = computeDeficit(account);
         // A new mark or an inexact bound can raise the need by more than the fill has freed.
         long freedCents = isWithheld && !exits.isExempt(account.member) && deficit > account.unfundedReserve
@@ -444,7 +458,8 @@ final class CloseReserves {
                 .filter(account -> account.closeReserve > 0
                         || account.claimedCloseReserve > 0
                         || account.requestedReserve > 0
-                        || account.unfundedReserve > 0)
+                        || account.unfundedReserve > 0
+                        || unchargedFills.hasFills(account))
                 .toList();
         Snapshots.writeEach(output, holdingAccounts, account -> {
             output.writeInt(account.index);
@@ -456,6 +471,7 @@ final class CloseReserves {
         });
         exits.writeSnapshot(output);
         searches.writeSnapshot(output, accounts);
+        unchargedFills.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -473,6 +489,7 @@ final class CloseReserves {
         });
         exits.readSnapshot(input, accounts);
         searches.readSnapshot(input, accounts);
+        unchargedFills.readSnapshot(input);
     }
 
     /** Makes the reserve exact, or cancels the closes that it cannot fund. */
@@ -665,8 +682,31 @@ final class CloseReserves {
         }
     }
 
-    /** Returns what the live closes need beyond the frozen and the requested cents, which may be negative. */
+    /**
+     * Returns to the shard what the latest fills and their {@code lossCents} have used of the reserve. Steps and exempt closes need no
+     * reserve, and without live closes the search returns all of it.
+     */
+    private void chargeFills(AccountState account, long lossCents) {
+        dropFencedReserve(account);
+        if (lossCents == 0 && !unchargedFills.hasFills(account)) {
+            return;
+        }
+        if (account.closeReserve > 0
+                && account.closingLots > 0
+                && !account.isExitingSpread
+                && !exits.isExempt(account.member)) {
+            long cents =
+                    Math.min(account.closeReserve, Math.max(0, unchargedFills.computeIncrease(account) + lossCents));
+            account.filledCloseBound = Math.max(0, account.filledCloseBound - cents);
+            changeReserve(account, -cents);
+            holder.returnCredit(account.member.getFundsSlice(), cents, holder.getEpoch());
+        }
+        unchargedFills.removeFills(account);
+    }
+
+    /** Charges the latest fills, and returns what the live closes need beyond the frozen and the requested cents, which may be negative. */
     private long computeDeficit(AccountState account) {
+        chargeFills(account, /* lossCents= */ 0);
         return computeNeed(account) - account.closeReserve - account.requestedReserve;
     }
 
@@ -696,6 +736,7 @@ final class CloseReserves {
             account.requestedReserve = 0;
             account.unfundedReserve = 0;
             account.closeReserveEpoch = holder.getEpoch();
+            unchargedFills.removeFills(account);
         }
     }
 

@@ -251,6 +251,7 @@ final class OrderLifecycle {
         positions.applyFill(order, lots);
         account.member.lastTradeIds[contracts.getContract(order.contract).engine()] = fill.tradeId();
         positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
+        long unfrozenLossCents = computeIncurredLoss(order, fill);
         boolean hadUnfrozenLoss = updateUnfrozenLoss(order, account);
         long lossCents = Math.max(
                 order.securesLoss || hasOpeningLoss(order, fill) || hasLowerTerms(order, fill)
@@ -269,7 +270,8 @@ final class OrderLifecycle {
         boolean isWithheld = FillAcks.isAwaited(fill)
                 && order.epoch == holder.getEpoch()
                 && (heldBothSides || account.holdsBothSides());
-        long requestedCents = reserves.onFilled(account, order, lots, fill.price(), isWithheld, hadUnfrozenLoss);
+        long requestedCents =
+                reserves.onFilled(account, order, lots, fill.price(), isWithheld, hadUnfrozenLoss, unfrozenLossCents);
         fillAcks.acknowledgeFill(account, order, fill, heldBothSides, requestedCents);
         if (order.getOpenQuantity() == 0) {
             releaseAll(order, account);
@@ -402,6 +404,18 @@ final class OrderLifecycle {
                         == 0
                 ? 0
                 : CloseReserves.capCents(MarginMath.multiplySaturated(fill.quantity(), lotLoss));
+    }
+
+    /** Returns how much of the unfrozen loss that the reserve counts for {@code order} is incurred by {@code fill}. */
+    private long computeIncurredLoss(Order order, OrderFilledDecoder fill) {
+        if (order.reservedLossLots == 0) {
+            return 0;
+        }
+        long lotLoss = Math.min(
+                order.reservedLotLoss,
+                reserves.computeMaxUnfrozenLoss(order.contract, order.isLongSide(), fill.price(), order.lotMargin));
+        return CloseReserves.capCents(
+                MarginMath.multiplySaturated(Math.min(fill.quantity(), order.reservedLossLots), lotLoss));
     }
 
     /** Returns the released cents, with those of the account's close reserve. */

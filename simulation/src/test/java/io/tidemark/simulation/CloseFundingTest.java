@@ -166,9 +166,6 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B320: a fill that uses up the deficit leaves the rest of the close at a cut-off gateway",
-                withExceptions = AssertionError.class)
         void fillThatUsesUpTheDeficitDoesNotKeepTheClose() {
             var close = createClose(X1, Side.SELL, 45, "150");
             assertSucceeds(close);
