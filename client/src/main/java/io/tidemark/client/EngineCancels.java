@@ -1,7 +1,9 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.base.InvalidInputException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,9 @@ public final class EngineCancels {
     /** A healthy gateway acknowledges within two commits. A lost one must not delay the result. */
     private static final long GATEWAY_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** The time from an engine's response to the arrival of a cancel that may be abandoned. */
+    private static final Duration INITIAL_VALIDITY = Duration.ofMillis(250);
+
     private static final Executor POLL_DELAY =
             CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -30,32 +35,60 @@ public final class EngineCancels {
 
     /** The future fails with an {@link OutcomeUnknownException} that names an engine which did not respond. */
     public static CompletableFuture<CancelAllResult> cancelAll(AdminCaller caller, CancelRequest.CancelAll request) {
-        return cancelAfter(caller, request, engine -> CompletableFuture.completedFuture(null));
+        return cancelAtEachEngine(
+                caller, request.member(), request.account(), engine -> caller.call(engine, request, ENGINE_TIMEOUT));
     }
 
     /**
      * For a sender that may abandon its request. Sends the cancel to an engine only once that has responded to a query, and
-     * {@code abandonmentCheck} has then not thrown. So no cancel waits in a queue or a socket for the end of a partition.
+     * {@code abandonmentCheck} has then not thrown. The engine refuses a cancel that arrives late or at another leader, and the
+     * sequence starts again. So no cancel applies after it has waited in a queue or a socket for the end of a fault.
      */
     public static CompletableFuture<CancelAllResult> cancelAllUnlessAbandoned(
             AdminCaller caller, String member, @Nullable String account, Runnable abandonmentCheck) {
-        var query = new CancelRequest.ListAwaitedGateways(member, account);
-        return cancelAfter(
+        return cancelAtEachEngine(
                 caller,
-                new CancelRequest.CancelAll(member, account),
-                engine -> caller.call(engine, query, ENGINE_TIMEOUT).thenRun(abandonmentCheck));
+                member,
+                account,
+                engine -> cancelWithDeadline(caller, engine, member, account, abandonmentCheck, INITIAL_VALIDITY));
     }
 
-    private static CompletableFuture<CancelAllResult> cancelAfter(
+    /** Doubles {@code validity} after each refusal, so that the cancel also passes a slow link or node. */
+    private static CompletableFuture<List<Integer>> cancelWithDeadline(
             AdminCaller caller,
-            CancelRequest.CancelAll request,
-            IntFunction<CompletableFuture<?>> preconditionByEngine) {
-        var query = new CancelRequest.ListAwaitedGateways(request.member(), request.account());
+            int engine,
+            String member,
+            @Nullable String account,
+            Runnable abandonmentCheck,
+            Duration validity) {
+        return caller.call(engine, new AdminRequest.GetLeaderTime(), ENGINE_TIMEOUT)
+                .thenCompose(time -> {
+                    abandonmentCheck.run();
+                    var request = new CancelRequest.CancelAll(member, account, null, time.addDuration(validity));
+                    return caller.call(engine, request, ENGINE_TIMEOUT);
+                })
+                .exceptionallyCompose(error -> isExpiry(error)
+                        ? cancelWithDeadline(
+                                caller, engine, member, account, abandonmentCheck, validity.multipliedBy(2))
+                        : CompletableFuture.failedFuture(error));
+    }
+
+    /** {@code error} is the {@code CompletionException} of a dependent stage. */
+    private static boolean isExpiry(Throwable error) {
+        return error.getCause() instanceof InvalidInputException refusal
+                && CancelRequest.CancelAll.EXPIRED_MESSAGE.equals(refusal.getMessage());
+    }
+
+    private static CompletableFuture<CancelAllResult> cancelAtEachEngine(
+            AdminCaller caller,
+            String member,
+            @Nullable String account,
+            IntFunction<CompletableFuture<List<Integer>>> cancelAtEngine) {
+        var query = new CancelRequest.ListAwaitedGateways(member, account);
         List<CompletableFuture<List<Integer>>> calls = caller.getLayout()
                 .listGroups(Role.ENGINE)
-                .mapToObj(engine -> preconditionByEngine
+                .mapToObj(engine -> cancelAtEngine
                         .apply(engine)
-                        .thenCompose(unused -> caller.call(engine, request, ENGINE_TIMEOUT))
                         .thenCompose(gateways ->
                                 awaitGateways(caller, engine, query, gateways, System.nanoTime() + GATEWAY_TIMEOUT_NS)))
                 .toList();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.admin.LeaderTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,8 +14,9 @@ import org.junit.jupiter.api.Test;
 
 class EngineCancelsTest implements AdminCaller {
     private static final int REACHABLE_ENGINE = 1;
+    private static final LeaderTime TIME = new LeaderTime(1, 0);
 
-    private final CompletableFuture<List<Integer>> partitionEnd = new CompletableFuture<>();
+    private final CompletableFuture<LeaderTime> partitionEnd = new CompletableFuture<>();
     private final List<Integer> cancellingEngines = new ArrayList<>();
     private boolean isAbandoned;
 
@@ -24,13 +26,14 @@ class EngineCancelsTest implements AdminCaller {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // Every request of a cancel-all has this result.
+    @SuppressWarnings("unchecked") // Each branch gives the result type of its request.
     public <R> CompletableFuture<R> call(int group, AdminRequest<R> request, Duration timeout) {
         if (request instanceof CancelRequest.CancelAll) {
             cancellingEngines.add(group);
+            return (CompletableFuture<R>) CompletableFuture.completedFuture(List.<Integer>of());
         }
         return (CompletableFuture<R>)
-                (group == REACHABLE_ENGINE ? CompletableFuture.completedFuture(List.<Integer>of()) : partitionEnd);
+                (group == REACHABLE_ENGINE ? CompletableFuture.completedFuture(TIME) : partitionEnd);
     }
 
     @Test
@@ -42,7 +45,7 @@ class EngineCancelsTest implements AdminCaller {
         });
 
         isAbandoned = true;
-        partitionEnd.complete(List.of());
+        partitionEnd.complete(TIME);
 
         assertThat(cancellingEngines).containsExactly(REACHABLE_ENGINE);
         assertThat(result).isCompletedExceptionally();

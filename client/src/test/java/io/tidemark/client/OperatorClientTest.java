@@ -1,10 +1,13 @@
 package io.tidemark.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.admin.LeaderTime;
 import io.tidemark.protocol.wire.AdminCallDecoder;
 import io.tidemark.protocol.wire.AdminReplyEncoder;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -16,13 +19,15 @@ import io.tidemark.protocol.wire.TransferResultEncoder;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class OperatorClientTest {
@@ -69,34 +74,33 @@ class OperatorClientTest {
         assertThat(response.join()).containsExactly(5L);
     }
 
-    @Test
-    @ExpectedToFail(
-            value =
-                    "B256: a cancel-all that is abandoned after it was sent is still repeated at the engine's next leader",
-            withExceptions = AssertionError.class)
-    void abandonedCancelAllIsNotSentToTheNextLeader() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void cancelAllThatTheNextLeaderRefusesIsRenewedUnlessAbandoned(boolean abandons) throws Exception {
         var isAbandoned = new AtomicBoolean();
-        var unusedResult = EngineCancels.cancelAllUnlessAbandoned(client, "M1", null, () -> {
+        var result = EngineCancels.cancelAllUnlessAbandoned(client, "M1", null, () -> {
             if (isAbandoned.get()) {
                 throw new IllegalStateException("abandoned");
             }
         });
-        long queryId = group.firstLeader.expectMessage(new AdminCallDecoder()).correlationId();
-        byte[] body = AdminJson.write(List.of());
-        group.firstLeader.sendMessage(
-                new AdminReplyEncoder(),
-                reply -> reply.correlationId(queryId).status(AdminStatus.OK).putBody(body, 0, body.length));
-        long cancelId = group.firstLeader.expectMessage(new AdminCallDecoder()).correlationId();
+        respondToCall(group.firstLeader, AdminStatus.OK, AdminJson.write(new LeaderTime(1, 0)));
+        group.firstLeader.expectMessage(new AdminCallDecoder());
 
-        isAbandoned.set(true);
+        isAbandoned.set(abandons);
         group.secondLeader.becomeLeader(2);
-        var unusedLaterCall = client.call(
-                client.getLayout().getEngineGroup(0), new AdminRequest.GetIdleLots(List.of()), Duration.ofSeconds(20));
         group.firstLeader.close();
+        byte[] refusal = CancelRequest.CancelAll.EXPIRED_MESSAGE.getBytes(StandardCharsets.UTF_8);
+        assertThat(respondToCall(group.secondLeader, AdminStatus.INVALID_REQUEST, refusal))
+                .isEqualTo(new CancelRequest.CancelAll("M1", null, null, new LeaderTime(1, 250_000_000)));
+        respondToCall(group.secondLeader, AdminStatus.OK, AdminJson.write(new LeaderTime(2, 0)));
 
-        assertThat(group.secondLeader.expectMessage(new AdminCallDecoder()).correlationId())
-                .as("the first call at the next leader")
-                .isNotEqualTo(cancelId);
+        if (abandons) {
+            assertThatThrownBy(result::join).hasRootCauseMessage("abandoned");
+        } else {
+            assertThat(respondToCall(group.secondLeader, AdminStatus.OK, AdminJson.write(List.of())))
+                    .isEqualTo(new CancelRequest.CancelAll("M1", null, null, new LeaderTime(2, 500_000_000)));
+            assertThat(result.join()).isEqualTo(new CancelAllResult(List.of()));
+        }
     }
 
     @Test
@@ -113,6 +117,19 @@ class OperatorClientTest {
 
             assertThat(openSessionAndExpectTransfer(movedLeader).transferId()).isEqualTo(7);
         }
+    }
+
+    /** Returns the request of the next call. */
+    private static Object respondToCall(ScriptedNode leader, AdminStatus status, byte[] body)
+            throws InterruptedException {
+        AdminCallDecoder call = leader.expectMessage(new AdminCallDecoder());
+        long callId = call.correlationId();
+        byte[] json = new byte[call.requestLength()];
+        call.getRequest(json, 0, json.length);
+        leader.sendMessage(
+                new AdminReplyEncoder(),
+                reply -> reply.correlationId(callId).status(status).putBody(body, 0, body.length));
+        return AdminJson.read(json, AdminRequest.class);
     }
 
     private static TransferDecoder openSessionAndExpectTransfer(ScriptedNode leader) throws InterruptedException {

@@ -111,7 +111,10 @@ public final class AdminJson {
         read(write(new AdminRequest.GetCounters()), AdminRequest.class);
         write(new Counters(Map.of(Counters.ORDERS, 0L), Map.of()));
         if (role == Role.ENGINE) {
-            read(write(new CancelRequest.CancelAll("member", null)), AdminRequest.class);
+            var time = new LeaderTime(0, 0);
+            read(write(new AdminRequest.GetLeaderTime()), AdminRequest.class);
+            write(time);
+            read(write(new CancelRequest.CancelAll("member", null, null, time)), AdminRequest.class);
             read(write(new CancelRequest.ListAwaitedGateways("member", null)), AdminRequest.class);
             write(List.of(0));
         }

@@ -27,6 +27,7 @@ public sealed interface AdminRequest<R>
                 AdminRequest.GetIdleLots,
                 AdminRequest.ListWorkingLots,
                 AdminRequest.GetEngineProgress,
+                AdminRequest.GetLeaderTime,
                 ArchiveQuery,
                 CancelRequest,
                 GatewayQuery,
@@ -127,6 +128,24 @@ public sealed interface AdminRequest<R>
         @Override
         public Page<WorkingLots> readResult(GroupView view) {
             return ((GroupView.GatewayView) view).listWorkingLots(start);
+        }
+    }
+
+    /** Reads the time on which the deadline of a {@link CancelRequest.CancelAll} is based. The node responds, not its state machine. */
+    record GetLeaderTime() implements AdminRequest<LeaderTime> {
+        @Override
+        public boolean isServedBy(Role role) {
+            return role == Role.ENGINE;
+        }
+
+        @Override
+        public boolean isAllowedFor(Principal principal) {
+            return true;
+        }
+
+        @Override
+        public LeaderTime readResult(GroupView view) {
+            throw new UnsupportedOperationException("a state machine has no leader's clock");
         }
     }
 

@@ -16,16 +16,28 @@ public sealed interface CancelRequest extends AdminRequest<List<Integer>> {
     @Nullable
     String account();
 
-    /** The node logs {@link GroupView.EngineView#encodeCancelAll} before it reads the result. */
+    /**
+     * The node logs {@link GroupView.EngineView#encodeCancelAll} before it reads the result. After {@code deadline} it logs nothing, and
+     * responds with {@link #EXPIRED_MESSAGE}.
+     */
     record CancelAll(
             String member,
             @Nullable String account,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-            List<Retraction> retractions)
+            List<Retraction> retractions,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            LeaderTime deadline)
             implements CancelRequest {
+        public static final String EXPIRED_MESSAGE = "deadline: it has passed, or the engine's leader has changed";
+
         public CancelAll(String member, @Nullable String account) {
             this(member, account, null);
+        }
+
+        public CancelAll(String member, @Nullable String account, @Nullable List<Retraction> retractions) {
+            this(member, account, retractions, null);
         }
     }
 

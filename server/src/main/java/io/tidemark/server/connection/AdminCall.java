@@ -5,6 +5,7 @@ import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.LeaderTime;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -14,6 +15,7 @@ import io.tidemark.server.loop.Worker;
 import io.tidemark.server.session.Identity;
 import io.tidemark.server.session.RoleService;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -77,12 +79,21 @@ record AdminCall(
     }
 
     private void submitCancel(CancelRequest.CancelAll request) {
+        LeaderTime deadline = request.deadline();
+        if (deadline != null && deadline.isExpiredAt(getLeaderTime())) {
+            sendError(AdminStatus.INVALID_REQUEST, CancelRequest.CancelAll.EXPIRED_MESSAGE);
+            return;
+        }
         try {
             var engine = (GroupView.EngineView) service.getView();
             submitRequest(request, engine.encodeCancelAll(request));
         } catch (InvalidInputException e) {
             sendFailure(e);
         }
+    }
+
+    private LeaderTime getLeaderTime() {
+        return new LeaderTime(service.getReplica().getTerm(), clock.nanoTime());
     }
 
     private void submitRequest(AdminRequest<?> request, List<byte[]> parts) {
@@ -138,7 +149,10 @@ record AdminCall(
     private void readResult(AdminRequest<?> request) {
         long startNs = clock.nanoTime();
         try {
-            var unused = service.startQuery(request).whenComplete((result, failure) -> {
+            CompletableFuture<?> query = request instanceof AdminRequest.GetLeaderTime
+                    ? CompletableFuture.completedFuture(getLeaderTime())
+                    : service.startQuery(request);
+            var unused = query.whenComplete((result, failure) -> {
                 if (failure == null) {
                     worker.submit(
                             () -> AdminCodec.encodeResult(correlationId, resultFilter.apply(AdminJson.write(result))),
