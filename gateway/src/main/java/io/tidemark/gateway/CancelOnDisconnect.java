@@ -29,7 +29,7 @@ final class CancelOnDisconnect {
     /** Each with the time that it may need to notice a lost leader. */
     private final Map<Long, Long> connectedClients = new TreeMap<>();
 
-    /** The same for the clients that were connected to an earlier leader. */
+    /** The same for the clients that were connected to an earlier leader, less the time that the leaders since then have waited. */
     private final Map<Long, Long> missingClients = new TreeMap<>();
 
     /** The clients whose orders the next scan cancels, each with {@link OrderTable#getKeyBound} at its disconnect. */
@@ -39,6 +39,9 @@ final class CancelOnDisconnect {
     private final LongHashSet mixedClientIds = new LongHashSet();
 
     private long graceEndNs;
+
+    /** The time of the latest entry in which a client was missing. */
+    private long lastWaitTimeNs;
 
     /** No later than the end of the first grace period. */
     private long nextExpiryNs;
@@ -69,16 +72,22 @@ final class CancelOnDisconnect {
         }
     }
 
+    /** The grace period of a client that is still missing continues, without the time in which the group had no leader. */
     void onLeaderChange(long nowNs) {
+        long waitedNs = Math.max(0, lastWaitTimeNs - (graceEndNs - GRACE_PERIOD_NS));
+        missingClients.replaceAll((clientId, extraTimeNs) -> extraTimeNs - waitedNs);
         missingClients.putAll(connectedClients);
         connectedClients.clear();
         graceEndNs = nowNs + GRACE_PERIOD_NS;
-        nextExpiryNs = graceEndNs;
+        nextExpiryNs = graceEndNs + missingClients.values().stream().reduce(0L, Math::min);
     }
 
     void endEntry(long nowNs) {
-        if (!missingClients.isEmpty() && nowNs >= nextExpiryNs) {
-            expireMissingClients(nowNs);
+        if (!missingClients.isEmpty()) {
+            lastWaitTimeNs = nowNs;
+            if (nowNs >= nextExpiryNs) {
+                expireMissingClients(nowNs);
+            }
         }
         if (!keyBoundsByClient.isEmpty() && nowNs >= nextScanTimeNs) {
             cancellations.cancelDisconnectedClients(keyBoundsByClient);
@@ -106,7 +115,7 @@ final class CancelOnDisconnect {
                     clients.entrySet(),
                     entry -> Snapshots.writeLongs(output, entry.getKey(), entry.getValue()));
         }
-        output.writeLong(nextExpiryNs);
+        Snapshots.writeLongs(output, nextExpiryNs, lastWaitTimeNs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -118,6 +127,9 @@ final class CancelOnDisconnect {
             clients.keySet().forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
         }
         nextExpiryNs = input.readLong();
+        if (Snapshots.getVersion(input) >= 4) {
+            lastWaitTimeNs = input.readLong();
+        }
     }
 
     private void expireMissingClients(long nowNs) {

@@ -164,6 +164,39 @@ class CancellationsTest extends GatewayFixture {
     }
 
     @Test
+    void gracePeriodContinuesAcrossElectionsAndExcludesTheTimeWithoutALeader() {
+        connectClient();
+        placeOrder(ACCOUNT, 1, 1, 100);
+
+        for (int count = 0; count < 4; count++) {
+            nowNs += Duration.ofSeconds(2).toNanos();
+            applyEntry(Gateway::onLeaderChange);
+            advanceTime(GRACE_PERIOD.dividedBy(4).minusNanos(1));
+            applyEntry(replica -> {});
+        }
+        assertThat(engine.listUnreadTemplateIds()).isEmpty();
+        advanceTime(Duration.ofNanos(4));
+        runEngine();
+
+        expectEvents("cancelled 1 x1 10.00 disconnected");
+    }
+
+    @Test
+    void clientThatReturnsBetweenElectionsGetsAFullGracePeriod() {
+        connectClient();
+        placeOrder(ACCOUNT, 1, 1, 100);
+
+        for (int count = 0; count < 2; count++) {
+            applyEntry(Gateway::onLeaderChange);
+            advanceTime(GRACE_PERIOD.minusNanos(1));
+            connectClient();
+        }
+        runEngine();
+
+        expectEvents();
+    }
+
+    @Test
     void clientThatReturnsAfterAFailoverKeepsItsOrders() {
         connectClient();
         placeOrder(ACCOUNT, 1, 1, 100);
