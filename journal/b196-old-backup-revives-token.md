@@ -10,8 +10,22 @@ file has another for its member with a later time. Without the time, a rollback,
 
 **Tests.** `UpgradeTest.restoredBackupOfAnEarlierReleaseRevivesNoReplacedToken` and `RevocationFileTest`. The script with both releases now gives 401, and 200 for the newest token after such a rollback.
 
-**Limits.** The other groups learn of this revocation from shard 0, so they accept the token until it has started. If this release never ran on the later data, nothing records the replacement.
-`UpgradeTest.restoredGatewayRefusesAReplacedTokenBeforeShardZeroRuns` shows the first limit, and is expected to fail. Only shard 0 has the time that decides which hash is older. Refusing every inherited token until it runs
+With the revocation of replaced hashes removed, `RevocationFileTest.onlyLaterDataRevokesAnInheritedToken` and `restoredBackupOfAnEarlierReleaseRevivesNoReplacedToken` both failed.
+
+## Before shard 0 runs
+
+The other groups learned of this revocation from shard 0, and accepted the token until it had started. Only shard 0 has the time that decides which hash is older. Refusing every inherited token until it runs
 would also lock members out of the cancel-all after an ordinary upgrade.
 
-With the revocation of replaced hashes removed, `RevocationFileTest.onlyLaterDataRevokesAnInheritedToken` and `restoredBackupOfAnEarlierReleaseRevivesNoReplacedToken` both failed.
+**Fix.** Every group now notes which hashes it has inherited. A replica refuses one while the latest line of its member in `revoked-tokens` has another, and reads the file again each second. Shard 0 ends that either way: it revokes
+the hash, or records it with a later time.
+
+**Test.** `UpgradeTest.restoredGatewayRefusesAReplacedTokenBeforeShardZeroRuns` was expected to fail. It now expects `LIMIT_EXCEEDED` instead of `AUTHENTICATION_FAILED`, because the gateway cannot know yet, and also checks that a later line ends the refusal.
+
+**Cost.** After a rollback to 0.3.0, a replacement there and a second upgrade, the new token is refused until 1 s after shard 0 has started. On a host that had a replica of shard 0 only at the first upgrade, it is refused until the desk replaces it again.
+
+## What is left
+
+- Only the hosts of shard 0's replicas have those lines. Any other host accepts the token until shard 0 has started. Its own file and data are the same whether or not 0.3.0 replaced the token later.
+- If this release never ran on the later data, no fix is possible. The restore's inputs are the backup and the credentials files, and 0.3.0's `desk replace-token` changes none of them. So they are the same bytes
+  with and without the replacement, and the token must be accepted in one case and refused in the other.

@@ -73,6 +73,11 @@ final class CredentialsReloader implements Poller {
         if (nowNs >= nextCheckNs) {
             nextCheckNs = NO_DEADLINE;
             worker.background().execute(() -> recordRevocations(unrecordedHashes, /* isRetry= */ true));
+            if (authenticator.hasDisputedTokens()) {
+                worker.submit(
+                        this::readLatestInheritedHashes,
+                        hashes -> hashes.ifPresent(authenticator::setLatestInheritedHashes));
+            }
             worker.submit(this::readIfModified, result -> {
                 result.ifPresent(reload -> authenticator.setCredentials(reload.credentials(), reload.edits()));
                 nextCheckNs = nowNs + CHECK_INTERVAL_NS;
@@ -117,6 +122,16 @@ final class CredentialsReloader implements Poller {
             LoggerFactory.getLogger(CredentialsReloader.class)
                     .warn("cannot record the earlier release's tokens for a restore: {}", e.toString());
             return Set.of();
+        }
+    }
+
+    private Optional<Map<Integer, String>> readLatestInheritedHashes() {
+        try {
+            return Optional.of(revocationFile.readLatestInheritedHashes());
+        } catch (IOException e) {
+            LoggerFactory.getLogger(CredentialsReloader.class)
+                    .warn("cannot read the earlier release's tokens: {}", e.toString());
+            return Optional.empty();
         }
     }
 

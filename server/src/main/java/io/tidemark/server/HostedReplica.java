@@ -85,6 +85,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                 TokenEdits.recordCredentials(credentials, config.dataDirectory())
                         .addRemovedHashes(process.revocationFile().readHashes()),
                 service);
+        authenticator.setLatestInheritedHashes(process.revocationFile().readLatestInheritedHashes());
     }
 
     /** Like {@link #startListeners}, on the running loop. An error stops this replica. */

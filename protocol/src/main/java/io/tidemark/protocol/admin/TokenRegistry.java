@@ -82,7 +82,7 @@ public final class TokenRegistry {
         return List.copyOf(membersByHash.getOrDefault(tokenHash, Collections.emptySortedSet()));
     }
 
-    /** Call this after reading a snapshot of version 3, whose latest change has {@code changeTimeUs}. */
+    /** A shard calls this after reading a snapshot of version 3, whose latest change has {@code changeTimeUs}. */
     public void recordInheritedTokens(long changeTimeUs) {
         inheritedTokens = new InheritedTokens(changeTimeUs, new TreeMap<>(hashesByMember));
     }
@@ -130,6 +130,8 @@ public final class TokenRegistry {
             Map<Integer, String> inheritedHashes = new TreeMap<>();
             Snapshots.readEach(input, () -> inheritedHashes.put(input.readInt(), input.readUTF()));
             inheritedTokens = new InheritedTokens(input.readLong(), inheritedHashes);
+        } else {
+            recordInheritedTokens(/* changeTimeUs= */ 0);
         }
     }
 

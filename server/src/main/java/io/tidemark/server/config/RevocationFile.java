@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -66,6 +68,16 @@ public final class RevocationFile {
                 .forEach((member, hash) -> lines.add("inherited " + tokens.changeTimeUs() + " " + member + " " + hash));
         appendMissingLines(lines);
         return replacedHashes;
+    }
+
+    /** Returns, by member, the inherited hash of the latest data that has been recorded. */
+    public synchronized Map<Integer, String> readLatestInheritedHashes() throws IOException {
+        return INHERITED_LINE
+                .matcher(readText())
+                .results()
+                .sorted(Comparator.comparingLong(line -> Long.parseLong(line.group(1))))
+                .collect(Collectors.toMap(
+                        line -> Integer.parseInt(line.group(2)), line -> line.group(3), (earlier, later) -> later));
     }
 
     private String readText() throws IOException {

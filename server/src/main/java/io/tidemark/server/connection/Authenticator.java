@@ -15,6 +15,7 @@ import io.tidemark.server.session.RoleService;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,7 @@ public final class Authenticator {
     private NodeCredentials credentials;
     private TokenEdits edits;
     private TokenReplicator replicator;
+    private Map<Integer, String> latestInheritedHashes = Map.of();
     private @Nullable TokenRegistry observedRegistry;
     private long observedChangeCount;
     private long version;
@@ -53,6 +55,20 @@ public final class Authenticator {
 
     public void revokeHashes(Set<String> hashes) {
         setCredentials(credentials, edits.addRemovedHashes(hashes));
+    }
+
+    /** {@code hashesByMember} comes from the revocation file. */
+    public void setLatestInheritedHashes(Map<Integer, String> hashesByMember) {
+        if (!hashesByMember.equals(latestInheritedHashes)) {
+            latestInheritedHashes = hashesByMember;
+            version++;
+        }
+    }
+
+    /** Returns whether the revocation file lists other inherited hashes than the state, which shard 0 may still correct. */
+    public boolean hasDisputedTokens() {
+        return service.getView().getTokenRegistry().getInheritedTokens().hashesByMember().entrySet().stream()
+                .anyMatch(token -> isDisputed(token.getKey(), token.getValue()) && !isRevoked(token.getValue()));
     }
 
     /** Only shard 0 has any, because it applies each command first. */
@@ -151,6 +167,16 @@ public final class Authenticator {
         return hash.equals(TokenRegistry.EMPTY_TOKEN_HASH) || replicator.isRevoked(hash);
     }
 
+    /**
+     * Returns whether the state has inherited {@code hash}, and the latest recorded data another one. Either the state is from an older
+     * backup, and shard 0 revokes the hash, or it is newer, and shard 0 records the hash.
+     */
+    private boolean isDisputed(int member, String hash) {
+        InheritedTokens inherited = service.getView().getTokenRegistry().getInheritedTokens();
+        return hash.equals(inherited.hashesByMember().get(member))
+                && !hash.equals(latestInheritedHashes.getOrDefault(member, hash));
+    }
+
     /** A token that a command has set cannot become another user's through the file. One that members share is nobody's. */
     private @Nullable Principal findPrincipal(String hash) {
         List<Integer> members = service.getView().getTokenRegistry().listMembers(hash);
@@ -169,7 +195,8 @@ public final class Authenticator {
             return false;
         }
         if (principal.role() == UserRole.MEMBER) {
-            if (service.getReferenceData().findMember(principal.name()) == ReferenceData.NOT_FOUND) {
+            int member = service.getReferenceData().findMember(principal.name());
+            if (member == ReferenceData.NOT_FOUND || isDisputed(member, hash)) {
                 return false;
             }
             String replicatedHash = service.getView().findTokenHash(principal.name());

@@ -25,5 +25,6 @@ class RevocationFileTest {
         assertThat(file.addInheritedTokens(older)).containsExactly(FIRST_HASH);
         assertThat(file.addInheritedTokens(newer)).isEmpty();
         assertThat(file.readHashes()).containsExactly(FIRST_HASH);
+        assertThat(file.readLatestInheritedHashes()).isEqualTo(newer.hashesByMember());
     }
 }

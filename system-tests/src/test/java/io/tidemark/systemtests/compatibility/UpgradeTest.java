@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -51,7 +52,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quickfix.field.EncryptMethod;
 import quickfix.field.HeartBtInt;
 import quickfix.field.MsgSeqNum;
@@ -127,21 +127,12 @@ class UpgradeTest {
         }
     }
 
-    /** The file says that later data had another token for each member. */
+    /** The file says that later data had another token for each member, and then that the restored data is the latest. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "B196: after the restore of an earlier release's backup, a gateway accepts a replaced token until shard 0 runs",
-            withExceptions = AssertionError.class)
     void restoredGatewayRefusesAReplacedTokenBeforeShardZeroRuns(@TempDir Path workDirectory) throws Exception {
         try (var cluster =
                 new TestCluster(Fixtures.restoreCluster(listFixtures().get(0), workDirectory.resolve("restored")))) {
-            Files.write(
-                    cluster.getDirectory().path().resolve(RevocationFile.FILE_NAME),
-                    IntStream.range(0, 100)
-                            .mapToObj(member -> "inherited %s %s %s"
-                                    .formatted("9".repeat(18), member, Tokens.hashToken("later-" + member)))
-                            .toList());
+            writeLatestInheritedToken(cluster, "later-token");
             for (ProcessConfig config : cluster.getDirectory().topology().processes()) {
                 var process = new NodeProcess(cluster.getDirectory(), config);
                 if (process.listReplicas().stream().allMatch(replica -> replica.getGroup() == 0)) {
@@ -157,8 +148,25 @@ class UpgradeTest {
                     .as("the refusal of the replaced token")
                     .isInstanceOfSatisfying(
                             SessionRefusedException.class,
-                            error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
+                            error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
+
+            writeLatestInheritedToken(cluster, LoadedExchange.REPLACED_TOKEN);
+            TestCluster.waitUntil(
+                    "the gateway accepts the token",
+                    () -> catchThrowable(() -> NodeProbe.fetchDirectory(config)) == null);
         }
+    }
+
+    /** Lists {@code token} for every member. */
+    private static void writeLatestInheritedToken(TestCluster cluster, String token) throws IOException {
+        Files.write(
+                cluster.getDirectory().path().resolve(RevocationFile.FILE_NAME),
+                IntStream.range(0, 100)
+                        .mapToObj(member ->
+                                "inherited %s %s %s".formatted("9".repeat(18), member, Tokens.hashToken(token)))
+                        .toList(),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
     }
 
     /** Kills all nodes as soon as one leads, so that some groups have logged the upgrade and others have not. */
