@@ -12,5 +12,10 @@
 
 **Cost.** Two more map operations for each replace.
 
-**Still open.** The replace of an order whose `accepted` this client has not seen still waits.
-`reducingReplaceOfAnEarlierClientsOrderPassesTheWaitingOrders` is expected to fail.
+## An order whose `accepted` the client has not seen
+
+Its replace waited behind the orders of all accounts. The order of requests is promised only within an account, so a replace now waits only if a request of its own account does.
+`replaceOfAnUnknownOrderPassesTheWaitingOrdersOfAnotherAccount` failed before. That costs two more map operations for each order in the client.
+
+**Still open** within one account: `reducingReplaceOfAnEarlierClientsOrderPassesTheWaitingOrders` is expected to fail. The client alone cannot fix it. A replace to 9 lots is the same call whether an earlier client's order has 10 lots or 5.
+In the first case it must pass the waiting orders, and in the second it must not. A query for the terms can be outdated by another session's replace, so a fix needs a request that the gateway applies only if it reduces.

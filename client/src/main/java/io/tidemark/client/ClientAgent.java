@@ -22,12 +22,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
@@ -51,7 +49,6 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final PendingRequests<OrderEvent> orderRequests = new PendingRequests<>();
     private final PendingRequests<Reason> commands = new PendingRequests<>();
     private final PendingRequests<byte[]> adminCalls = new PendingRequests<>();
-    private final Map<Integer, Long> eventPositions = new ConcurrentHashMap<>();
     private final LiveOrders liveOrders = new LiveOrders();
     private final CountDownLatch sessionsOpened = new CountDownLatch(1);
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -67,6 +64,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final Duration requestTimeout;
     private final DirectoryCache directory;
     private final EventListener listener;
+    private final EventProgress progress;
     private final ClientCore core;
     private final GatewayMonitor monitor;
     private final ContractWatcher contractWatcher;
@@ -95,9 +93,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 .toList();
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
-        if (options.resumePoint() != null) {
-            eventPositions.putAll(options.resumePoint().positions());
-        }
+        progress = new EventProgress(options.resumePoint());
     }
 
     /**
@@ -204,7 +200,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     }
 
     ResumePoint getResumePoint() {
-        return new ResumePoint(directory.getDirectory().getClusterId(), eventPositions);
+        return progress.createResumePoint(directory.getDirectory().getClusterId());
     }
 
     CompletableFuture<?> getTermination() {
@@ -235,7 +231,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 window.recordRejection(orderRequests.getElapsedNs(requestId, nowNs), nowNs);
             }
         }
-        listener.onEvent(event);
+        progress.deliverEvent(event, listener);
         orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
     }
 
@@ -299,7 +295,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onEventPosition(int gateway, long position) {
-        eventPositions.put(gateway, position);
+        progress.advancePosition(gateway, position);
         monitor.updateGateway(gateway);
     }
 
@@ -398,6 +394,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     }
 
     private void finishRequests() {
+        progress.recordInterruptedBatch();
         isClosed = true;
         Throwable cause = failure;
         failSubmissions();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The requests to one gateway that have no request id yet, because a new order among them waits for the {@link SendWindow}. They keep
- * their order, except that a request which only removes risk passes the orders that it does not select. Only the I/O thread may call.
+ * their order, except that a request which only removes risk passes the orders that it does not select, and a replace those of other accounts. Only the I/O thread may call.
  */
 final class GatewayBacklog {
     /** {@code newOrder} is null for a replace. {@code cancels} follow this entry directly. */
@@ -30,6 +30,8 @@ final class GatewayBacklog {
     // The latest entry of each kind with a key.
     private final Map<OrderKey, Entry> waitingOrders = new HashMap<>();
     private final Map<OrderKey, Entry> waitingReplaces = new HashMap<>();
+
+    private final Map<String, Integer> entryCountsByAccount = new HashMap<>();
 
     private final SendWindow window = new SendWindow(System.nanoTime());
     private final ClientCore core;
@@ -72,7 +74,7 @@ final class GatewayBacklog {
             return;
         }
         var key = new OrderKey(account, orderId);
-        if (isReduction && !waitingReplaces.containsKey(key)) {
+        if (!entryCountsByAccount.containsKey(account) || (isReduction && !waitingReplaces.containsKey(key))) {
             request.sendTo(core);
         } else {
             addEntry(new Entry(request, key, /* newOrder= */ null, List.of()));
@@ -157,6 +159,7 @@ final class GatewayBacklog {
 
     private void addEntry(Entry entry) {
         entries.add(entry);
+        entryCountsByAccount.merge(entry.key().account(), 1, Integer::sum);
         getEntriesByKey(entry).put(entry.key(), entry);
         sendDueRequests();
     }
@@ -168,6 +171,7 @@ final class GatewayBacklog {
 
     private void finishEntry(Entry entry) {
         getEntriesByKey(entry).remove(entry.key(), entry);
+        entryCountsByAccount.computeIfPresent(entry.key().account(), (unused, count) -> count > 1 ? count - 1 : null);
         waitingCancelCount -= entry.cancels().size();
         entry.cancels().forEach(cancel -> cancel.sendTo(core));
     }

@@ -136,8 +136,9 @@ public final class MemberClient implements AutoCloseable {
     }
 
     /**
-     * Returns where a later client can continue the events. It is exact after {@link #close}; before that it may
-     * precede the latest events, which are then delivered again with the same sequence numbers.
+     * Returns where a later client can continue the events. It is exact once {@link #getTermination} has completed; before that it may
+     * precede the latest events, which are then delivered again with the same sequence numbers. An event at which the listener has thrown
+     * counts as undelivered.
      */
     public ResumePoint getResumePoint() {
         return agent.getResumePoint();
@@ -148,7 +149,10 @@ public final class MemberClient implements AutoCloseable {
         return agent.getTermination();
     }
 
-    /** Disconnects. The outcome of every unanswered request is unknown. */
+    /**
+     * Disconnects, and waits for {@link #getTermination}. Inside the listener it returns at once, and the events that have arrived still follow.
+     * The outcome of every unanswered request is unknown.
+     */
     @Override
     public void close() {
         agent.close();

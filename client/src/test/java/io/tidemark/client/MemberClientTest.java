@@ -222,6 +222,43 @@ class MemberClientTest {
     }
 
     @Test
+    void resumePointAfterAListenersExceptionRepeatsNoEventOfItsBatch() throws Exception {
+        connectClient(group.createConfig(), SessionOptions.DROP_COPY, event -> {
+            if (event.sequence() == 2) {
+                throw new IllegalStateException("the listener has failed");
+            }
+            events.add(event);
+        });
+        leader.sendEventBatch(FIRST_POSITION + 3, 1, 2, 3);
+        assertThatThrownBy(client.getTermination()::join).hasMessageContaining("the listener has failed");
+
+        // The point also outlives a client that receives nothing.
+        connectClient(group.createConfig(), SessionOptions.DROP_COPY.withResumePoint(client.getResumePoint()));
+        client.close();
+        connectClient(group.createConfig(), SessionOptions.DROP_COPY.withResumePoint(client.getResumePoint()));
+        leader.sendEventBatch(FIRST_POSITION + 3, 1, 2, 3);
+
+        expectSequences(1, 2, 3);
+        client.close();
+        assertThat(client.getResumePoint())
+                .isEqualTo(new ResumePoint(ScriptedNode.CLUSTER_ID, Map.of(0, FIRST_POSITION + 3)));
+    }
+
+    @Test
+    void resumePointIsExactAfterTheListenerHasClosedTheClient() throws Exception {
+        connectClient(group.createConfig(), SessionOptions.DROP_COPY, event -> {
+            events.add(event);
+            client.close();
+        });
+
+        leader.sendEventBatch(FIRST_POSITION + 2, 1, 2);
+        client.getTermination().join();
+
+        expectSequences(1, 2);
+        assertThat(client.getResumePoint().positions()).containsExactly(Map.entry(0, FIRST_POSITION + 2));
+    }
+
+    @Test
     void eventOfANewAccountNeedsNoNewConnection() throws Exception {
         connectClient(group.createConfig());
         group.refuseConnections();
@@ -445,6 +482,19 @@ class MemberClientTest {
 
         assertThat(listRequestsUpToMassCancel().indexOf(ReplaceOrderDecoder.TEMPLATE_ID))
                 .isBetween(0, 2 * SendWindow.MIN_SIZE);
+    }
+
+    @Test
+    void replaceOfAnUnknownOrderPassesTheWaitingOrdersOfAnotherAccount() throws Exception {
+        group.accountNames.add("A2");
+        connectClient(group.createConfig());
+        var unusedFlood = placeOrders(2, FLOOD_ORDER_COUNT, Effect.OPEN);
+
+        var unusedResponses = List.of(client.replaceOrder("A2", 1, 9, BigDecimal.ONE), client.cancelAllOrders("A1"));
+
+        assertThat(listRequestsUpToMassCancel().indexOf(ReplaceOrderDecoder.TEMPLATE_ID))
+                .as("the requests ahead of the replace")
+                .isBetween(SendWindow.MIN_SIZE, 2 * SendWindow.MIN_SIZE);
     }
 
     /** An earlier client has placed the order, with more lots at this price. */

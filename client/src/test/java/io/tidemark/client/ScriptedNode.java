@@ -20,6 +20,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -97,6 +98,16 @@ final class ScriptedNode implements AutoCloseable {
                 lastSource,
                 Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition)),
                 Messages.encode(new AccountEventEncoder(), writeFields));
+    }
+
+    /** Sends one batch with an event of account 0 for each of {@code sequences}. */
+    void sendEventBatch(long nextPosition, long... sequences) {
+        List<byte[]> messages = new ArrayList<>();
+        messages.add(Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition)));
+        for (long sequence : sequences) {
+            messages.add(Messages.encode(new AccountEventEncoder(), event -> event.sequence(sequence)));
+        }
+        sendFrame(lastSource, messages.toArray(byte[][]::new));
     }
 
     synchronized void refuseConnections() {
