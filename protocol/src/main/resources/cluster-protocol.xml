@@ -332,6 +332,12 @@
     <field name="amount" id="1" type="int64" description="Less than one cent, in units of 10^-4"/>
   </sbe:message>
 
+  <sbe:message name="FractionCollection" id="430" sinceVersion="4" description="After an upgrade during a settlement: passes all shards in order, and returns to its origin">
+    <field name="amount" id="1" type="int64" description="The fractions of a cent so far, in units of 10^-4"/>
+    <field name="originShard" id="2" type="int32"/>
+    <field name="visitedCount" id="3" type="int32"/>
+  </sbe:message>
+
   <sbe:message name="KillSwitch" id="145">
     <field name="party" id="1" type="int32" description="The index of the member, group or account"/>
     <field name="partyType" id="2" type="PartyType"/>

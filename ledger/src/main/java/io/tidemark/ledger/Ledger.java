@@ -44,6 +44,7 @@ import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.FractionCollectionDecoder;
 import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LimitDemandDecoder;
@@ -178,10 +179,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         feedMonitor.onLeaderChange();
         leases.onLeaderChange();
         assembler.onLeaderChange();
-        if (isClosingDay()) {
-            // Release 0.1.0 may have begun the settlement, and has then left its fractions.
-            ProfitFractions.carryFractions(shard, members, /* receivedAmount= */ 0);
-        }
+        settlement.fractions.onLeaderChange();
+    }
+
+    @Override
+    public void onUpgrade(int sourceVersion) {
+        settlement.onUpgrade();
     }
 
     /** Applies a {@code LoggedTransfer}, a {@code LoggedCommand} or a part of one, as {@code AdminCodec} encodes them, or a checkpoint. */
@@ -270,11 +273,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         shard.layout.getIndexInRole(sourceGroup),
                         Messages.wrapDecoder(new BarrierDecoder(), buffer, offset));
             case ProfitFractionDecoder.TEMPLATE_ID ->
-                ProfitFractions.carryFractions(
-                        shard,
-                        members,
-                        Messages.wrapDecoder(new ProfitFractionDecoder(), buffer, offset)
-                                .amount());
+                settlement.fractions.carryFractions(Messages.wrapDecoder(new ProfitFractionDecoder(), buffer, offset)
+                        .amount());
+            case FractionCollectionDecoder.TEMPLATE_ID ->
+                settlement.fractions.onCollection(
+                        Messages.wrapDecoder(new FractionCollectionDecoder(), buffer, offset));
             case StepPermitRequestDecoder.TEMPLATE_ID ->
                 stepPermits.onRequest(
                         sourceGroup,

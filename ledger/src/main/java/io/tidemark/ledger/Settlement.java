@@ -37,6 +37,7 @@ final class Settlement {
     private final Corrector corrector;
     private final FundsMonitor monitor;
     final ExpiredPositions expiredPositions;
+    final ProfitFractions fractions;
 
     /** By trading day and member name. */
     private final Map<Integer, Map<String, Statement>> statements = new TreeMap<>();
@@ -55,6 +56,7 @@ final class Settlement {
         this.corrector = corrector;
         this.monitor = monitor;
         expiredPositions = new ExpiredPositions(shard, members, corrector);
+        fractions = new ProfitFractions(shard, members);
     }
 
     int getTradingDay() {
@@ -69,7 +71,13 @@ final class Settlement {
     void onCloseDay() {
         Invariant.check(!isClosing, "one settlement runs at a time", tradingDay);
         isClosing = true;
-        ProfitFractions.carryFractions(shard, members, /* receivedAmount= */ 0);
+        fractions.carryFractions(/* receivedAmount= */ 0);
+    }
+
+    void onUpgrade() {
+        if (isClosing) {
+            fractions.requireCollection();
+        }
     }
 
     void onDayClosed(DayClosedDecoder message) {
@@ -87,7 +95,9 @@ final class Settlement {
     }
 
     void settleIfReady() {
-        if (closedEngineCount < shard.layout.engineCount() || corrector.computeCorrectedVersion() < closingVersion) {
+        if (closedEngineCount < shard.layout.engineCount()
+                || corrector.computeCorrectedVersion() < closingVersion
+                || fractions.isCollecting()) {
             return;
         }
         expiredPositions.closePositions();
@@ -142,6 +152,7 @@ final class Settlement {
         output.writeInt(closedEngineCount);
         output.writeLong(closingVersion);
         expiredPositions.writeSnapshot(output);
+        fractions.writeSnapshot(output);
         Snapshots.writeEach(
                 output,
                 statements.values().stream()
@@ -156,6 +167,7 @@ final class Settlement {
         closedEngineCount = input.readInt();
         closingVersion = input.readLong();
         expiredPositions.readSnapshot(input);
+        fractions.readSnapshot(input);
         Snapshots.readEach(input, () -> addStatement(readStatement(input)));
     }
 

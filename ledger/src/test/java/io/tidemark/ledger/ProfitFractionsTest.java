@@ -2,13 +2,14 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ProfitFractionsTest {
     /** The two members are on different shards. The amounts are in units of 10^-4, as release 0.1.0 left them. */
@@ -33,16 +34,13 @@ class ProfitFractionsTest {
         }
         addFractions(exchange, 156_250);
 
-        exchange.cluster.layout.listGroups(Role.LEDGER).forEach(exchange.cluster::changeLeader);
+        upgradeShards(exchange.cluster);
         exchange.cluster.runFor(Duration.ofSeconds(5));
 
         assertCashIsConserved(exchange, 156_250);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B174: a fraction that reaches shard 0 after its settlement goes to the next day",
-            withExceptions = AssertionError.class)
     void settlementConservesCashIfOnlyShardZeroSettledBeforeTheUpgrade() {
         TestExchange exchange = TestExchange.createDefault();
         TestCluster cluster = exchange.cluster;
@@ -54,11 +52,69 @@ class ProfitFractionsTest {
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(1));
         cluster.runFor(Duration.ofMillis(100));
 
-        cluster.layout.listGroups(Role.LEDGER).forEach(cluster::changeLeader);
+        upgradeShards(cluster);
         cluster.healChannels();
         cluster.runFor(Duration.ofSeconds(5));
 
         assertCashIsConserved(exchange, 156_250);
+    }
+
+    /** Bit n of {@code settledShards} is set if shard n settled before the upgrade. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6})
+    void settlementConservesCashIfAnyShardSettlesAfterTheUpgrade(int settledShards) {
+        List<String> members = List.of("SMALL", "LARGE", "THIRD");
+        long[] profits = {156_275, -78_125, -78_150};
+        var exchange = new TestExchange(
+                new Exchange(TestExchange.createReferenceData()
+                        .addMember("THIRD", "1000")
+                        .build()),
+                members.size());
+        TestCluster cluster = exchange.cluster;
+        exchange.sendCommand(Command.Settle.createAtMarks());
+        while (!cluster.getLedger(1).isClosingDay() || !cluster.getLedger(2).isClosingDay()) {
+            assertThat(cluster.runStep()).isTrue();
+        }
+        for (int shard = 0; shard < members.size(); shard++) {
+            int member = shard;
+            cluster.changeLedger(
+                    shard,
+                    ledger -> ledger.getMembers().getMember(member).profit.addProduct(1, profits[member]));
+            if ((settledShards >> shard & 1) == 0) {
+                cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(shard));
+            }
+        }
+        cluster.runFor(Duration.ofMillis(100));
+        for (int shard = 0; shard < members.size(); shard++) {
+            assertThat(cluster.getLedger(shard).getTradingDay()).isEqualTo(1 + (settledShards >> shard & 1));
+        }
+
+        // The engine's marker arrives before any message of another shard.
+        cluster.healChannels();
+        cluster.layout
+                .listGroups(Role.LEDGER)
+                .forEach(source ->
+                        cluster.layout.listGroups(Role.LEDGER).forEach(target -> cluster.cutChannel(source, target)));
+        upgradeShards(cluster);
+        cluster.runFor(Duration.ofMillis(100));
+        cluster.healChannels();
+        cluster.runFor(Duration.ofSeconds(5));
+        exchange.executeCommand(Command.Settle.createAtMarks());
+
+        assertThat(members.stream()
+                        .mapToLong(member -> exchange.getStatement(member, 1).profit())
+                        .sum())
+                .isZero();
+        assertThat(members)
+                .allSatisfy(member ->
+                        assertThat(exchange.getStatement(member, 2).profit()).isZero());
+    }
+
+    private static void upgradeShards(TestCluster cluster) {
+        for (int shard = 0; shard < cluster.layout.shardCount(); shard++) {
+            cluster.changeLedger(shard, ledger -> ledger.onUpgrade(/* sourceVersion= */ 1));
+            cluster.changeLeader(cluster.layout.getShardGroup(shard));
+        }
     }
 
     private static void addFractions(TestExchange exchange, long profit) {

@@ -65,10 +65,14 @@ final class TestExchange {
     private int commandCount;
 
     TestExchange(Exchange exchange) {
+        this(exchange, /* shardCount= */ 2);
+    }
+
+    TestExchange(Exchange exchange, int shardCount) {
         ReferenceData data = exchange.referenceData();
         cluster = new TestCluster(
                 exchange,
-                new GroupLayout(data.getGatewayCount(), data.getEngineCount(), 2),
+                new GroupLayout(data.getGatewayCount(), data.getEngineCount(), shardCount),
                 this::onAccountEvent,
                 this::onTransferResult);
     }
