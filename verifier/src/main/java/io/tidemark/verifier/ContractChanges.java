@@ -3,8 +3,10 @@ package io.tidemark.verifier;
 import io.tidemark.verifier.ExchangeFiles.Contract;
 import java.math.BigDecimal;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** The listings, halts, price limits and expiries of a history, and the checks of its trades and rejections against them. */
 final class ContractChanges {
@@ -13,6 +15,8 @@ final class ContractChanges {
             return price.compareTo(lower) >= 0 && price.compareTo(upper) <= 0;
         }
     }
+
+    private record Interval(long sentUs, long completedUs) {}
 
     /** The name of the whole market among those of the products. */
     private static final String MARKET = "";
@@ -23,6 +27,7 @@ final class ContractChanges {
     private final Map<Contract, SettingHistory<Limits>> limits = new HashMap<>();
     private final Map<Contract, CsvRow> listings = new HashMap<>();
     private final Map<Contract, CsvRow> expiries = new HashMap<>();
+    private final Map<Interval, Set<Contract>> pricedContractsBySettlement = new HashMap<>();
 
     ContractChanges(ExchangeFiles exchange, long clockSkewUs) {
         this.exchange = exchange;
@@ -43,6 +48,11 @@ final class ContractChanges {
             case "list" -> listings.put(row.resolveName("name", exchange.contracts), row);
             case "expire" -> expiries.put(row.resolveName("name", exchange.contracts), row);
             default -> throw new IllegalArgumentException("action '" + row.getText("action") + "' is unknown");
+        }
+        if (row.hasText("action", "settle") || row.hasText("action", "expire")) {
+            pricedContractsBySettlement
+                    .computeIfAbsent(new Interval(getSentUs(row), getCompletedUs(row)), interval -> new HashSet<>())
+                    .add(row.resolveName("name", exchange.contracts));
         }
     }
 
@@ -92,7 +102,8 @@ final class ContractChanges {
         long receivedUs = event.getLong("time_us");
         if (event.hasText("reason", "halted")) {
             boolean mayHaveBeenHalted = getHalts(MARKET).allowsValue(sentUs, receivedUs, isHalted -> isHalted)
-                    || getHalts(contract.product().name()).allowsValue(sentUs, receivedUs, isHalted -> isHalted);
+                    || getHalts(contract.product().name()).allowsValue(sentUs, receivedUs, isHalted -> isHalted)
+                    || mayLackSettlementPrice(contract, sentUs, receivedUs);
             findings.checkRule(Promise.MATCHING, mayHaveBeenHalted, "only a halt gives the reason halted", event);
         } else if (event.hasText("reason", "unknown_contract")) {
             CsvRow listing = listings.get(contract);
@@ -102,6 +113,14 @@ final class ContractChanges {
                     "a listed contract is known",
                     event);
         }
+    }
+
+    /** A settlement halts the contracts for which it has no price. */
+    private boolean mayLackSettlementPrice(Contract contract, long startUs, long endUs) {
+        return pricedContractsBySettlement.entrySet().stream()
+                .anyMatch(settlement -> settlement.getKey().sentUs() <= endUs
+                        && startUs <= settlement.getKey().completedUs()
+                        && !settlement.getValue().contains(contract));
     }
 
     private long getSentUs(CsvRow change) {

@@ -228,6 +228,21 @@ class VerifierTest {
     }
 
     @Test
+    void settlementHaltsOnlyAContractWithoutAPrice() throws IOException {
+        rejectOrderDuringSettlement("contract=X2");
+        assertPlantedViolation(() -> rejectOrderDuringSettlement("contract=X1"), Promise.MATCHING);
+    }
+
+    @Test
+    void haltAfterASettlementIsFound() throws IOException {
+        script.applyChange("settle,X1,100,50,150");
+        script.advanceTimeMs(1);
+        assertPlantedViolation(
+                () -> script.receiveRow(script.sendOrder("A1", 1, "contract=X2"), "type=rejected reason=halted"),
+                Promise.MATCHING);
+    }
+
+    @Test
     void expiryAndSettledGainFreeExactlyTheirFunds() throws IOException {
         script.buyLots("A1", 10);
         script.applyChange("expire,X1,102,,");
@@ -428,6 +443,13 @@ class VerifierTest {
                  "collected": "%4$d", "requirement": "%4$d", "available": "%5$d", "margin_call": "0",
                  "pending_loss": "0", "pending_margin": "0", "in_doubt": "0"}
                 """.formatted(member, cash, frozen, requirement, cash - frozen - requirement);
+    }
+
+    /** Only X1 has a settlement price. */
+    private void rejectOrderDuringSettlement(String orderFields) {
+        var order = script.sendOrder("A1", 1, orderFields);
+        script.applyChange("settle,X1,100,50,150");
+        script.receiveRow(order, "type=rejected reason=halted");
     }
 
     private void assertPlantedViolation(Runnable violation, Promise expected) throws IOException {
