@@ -11,6 +11,4 @@
 - **With 220 members** and 90,000 accounts on 8 gateways, 4 engines and 2 shards (42 processes on 32 cores), at 30,000 orders/s, commit 463d107 passed all nine audits, and met every target with eight faults.
   `one-shard` also met them at 60,000 orders/s, but rejected 156,000 orders as `overloaded`. With 204 processes at 100,000 orders/s, the p99 was 2 to 3 s before the fault, and no fence came within its 13 s.
   So it was in one of nine runs of 21 processes on 8 cores.
-- **Open: `pause` misses a target in 2 of 4 such runs.** One shard acknowledges its withdrawal at once, 6 s before the fence. The audit's recall check passes, and in the run whose figures were kept, the gateway had funds of only 222 members, against 225 in two runs that met the target.
-  So it probably had no slice of that member, which sends no order, and the scenario's premise is false. Why the slice was gone is not confirmed; a sweep during a slow start would explain it.
-  A resting order of each withdrawing member at that gateway would make the premise hold. That is not done.
+- **`pause` missed a target in 2 of 4 such runs,** because a premise of the scenario was false ([B420](b420-gateway-loss-assumes-idle-slice.md)).

@@ -82,6 +82,14 @@ final class GatewayOutage implements Replay.ProgressListener {
                 .toList();
     }
 
+    /** Returns whether the gateway had funds of {@code member} at {@link #WATCH_SECOND}. */
+    boolean hasLoan(int member) {
+        return watchedFunds.join().stream()
+                .filter(funds -> funds.memberIndex() == member)
+                .flatMap(funds -> funds.loans().stream())
+                .anyMatch(loan -> loan.group() == GATEWAY);
+    }
+
     /** Returns a time at which the fault was already in force. */
     long getFaultTimeUs() {
         return faultTimeUs;

@@ -18,14 +18,17 @@ import java.util.Map;
 
 /**
  * Members whose figures in a gateway's outage are known exactly. The buyer rests an order on the gateway, part of which
- * fills during the outage, and keeps sending another gateway an order for all the funds that it should get to use. One
- * member of each shard withdraws meanwhile.
+ * fills during the outage, and keeps sending another gateway an order for all the funds that it should get to use. Two
+ * members of each shard withdraw meanwhile: one with a resting order on the gateway, and one with only an idle slice there.
  */
 final class OutageScript {
     static final String BUYER = "BUYER";
 
     private static final String SELLER = "SELLER";
+    private static final String IDLE_WITHDRAWER_PREFIX = "IDLE_WITHDRAWER";
     private static final String WITHDRAWER_PREFIX = "WITHDRAWER";
+    private static final int WITHDRAWERS_PER_SHARD = 2;
+    private static final long RESTING_TIME_MS = 1_500;
     private static final int OTHER_GATEWAY = 1;
     private static final int EQUITY_LOTS = 1_000;
     private static final int RESTING_LOTS = 300;
@@ -36,6 +39,7 @@ final class OutageScript {
     private final ReferenceData referenceData;
     private final GatewayOutage outage;
     private final List<Double> cutWithdrawalTimesMs = new ArrayList<>();
+    private long cutWithdrawalCount;
     private long connectedWithdrawalCount;
     private long lotsBeforeFence;
     private long lotsAfterFence;
@@ -52,13 +56,16 @@ final class OutageScript {
         Map<String, Integer> equityLots = new HashMap<>(Map.of(BUYER, EQUITY_LOTS, SELLER, EQUITY_LOTS));
         // They get consecutive member indexes, and so different shards.
         for (int i = 0; i < layout.shardCount(); i++) {
+            equityLots.put(IDLE_WITHDRAWER_PREFIX + i, EQUITY_LOTS);
             equityLots.put(WITHDRAWER_PREFIX + i, EQUITY_LOTS);
         }
         var script = new WorkloadScript(base, equityLots);
         for (int i = 0; i < layout.shardCount(); i++) {
+            script.addRestingOrder(RESTING_TIME_MS, WITHDRAWER_PREFIX + i, GATEWAY);
             script.addWithdrawal(FILL_TIME_MS, WITHDRAWER_PREFIX + i, 1);
+            script.addWithdrawal(FILL_TIME_MS, IDLE_WITHDRAWER_PREFIX + i, 1);
         }
-        addBuy(script, 1_500, GATEWAY, RESTING_LOTS);
+        addBuy(script, RESTING_TIME_MS, GATEWAY, RESTING_LOTS);
         script.addOrder(FILL_TIME_MS, SELLER, OTHER_GATEWAY, Side.SELL, FILLED_LOTS, TimeInForce.IOC);
 
         // The gateway's old slice would cover this order, which a stopped gateway receives after the reclaim. One that
@@ -82,8 +89,13 @@ final class OutageScript {
         if (row.member().equals(BUYER)) {
             addBuyerRow(row, sinceFenceMs);
         } else if (row.type() == HistoryType.WITHDRAWN) {
-            if (outage.isShardCut(referenceData.requireMember(row.member()))) {
-                cutWithdrawalTimesMs.add(sinceFenceMs);
+            int member = referenceData.requireMember(row.member());
+            if (outage.isShardCut(member)) {
+                cutWithdrawalCount++;
+                // A stale feed before the fault sweeps an idle slice, and the withdrawal then has nothing to await.
+                if (!row.member().startsWith(IDLE_WITHDRAWER_PREFIX) || outage.hasLoan(member)) {
+                    cutWithdrawalTimesMs.add(sinceFenceMs);
+                }
             } else if (sinceFenceMs < 0) {
                 connectedWithdrawalCount++;
             }
@@ -110,7 +122,7 @@ final class OutageScript {
             table.addFigure(
                     "Withdrawals that connected shards acknowledged without a fence",
                     connectedWithdrawalCount,
-                    Target.equalTo(connectedShardCount));
+                    Target.equalTo(WITHDRAWERS_PER_SHARD * connectedShardCount));
         }
     }
 
@@ -121,8 +133,9 @@ final class OutageScript {
         table.addFigure("Fence to the acceptance of the whole unspent amount, ms", usableMs, Target.atMost(1_000));
         table.addFigure(
                 "Withdrawals that cut-off shards acknowledged",
-                cutWithdrawalTimesMs.size(),
-                Target.equalTo(outage.countCutGroups(Role.LEDGER)));
+                cutWithdrawalCount,
+                Target.equalTo(WITHDRAWERS_PER_SHARD * outage.countCutGroups(Role.LEDGER)));
+        table.addFigure("  of members with an order or a slice at the gateway", cutWithdrawalTimesMs.size());
         table.addFigure(
                 "  fence to the first of them, ms",
                 cutWithdrawalTimesMs.stream().min(Double::compare).orElse(Double.NaN),

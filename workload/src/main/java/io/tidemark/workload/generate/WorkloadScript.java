@@ -49,19 +49,23 @@ public final class WorkloadScript {
     }
 
     public void addOrder(long timeMs, String member, int gateway, Side side, long lots, TimeInForce timeInForce) {
+        addOrder(timeMs, member, gateway, side, lots, ProductCatalog.ISOLATED_PRICE, timeInForce);
+    }
+
+    /** Buys one lot below the price of all other orders, so it never trades. */
+    public void addRestingOrder(long timeMs, String member, int gateway) {
+        long price = ProductCatalog.ISOLATED_PRICE
+                - referenceData.getContract(contract).tickSize();
+        addOrder(timeMs, member, gateway, Side.BUY, /* lots= */ 1, price, TimeInForce.DAY);
+    }
+
+    private void addOrder(
+            long timeMs, String member, int gateway, Side side, long lots, long price, TimeInForce timeInForce) {
         int account = referenceData.requireAccount(getAccountName(member, gateway));
         scheduleRow(
                 timeMs,
                 timeUs -> tape.addOrder(
-                        timeUs,
-                        account,
-                        ++lastId,
-                        contract,
-                        side,
-                        Effect.OPEN,
-                        lots,
-                        ProductCatalog.ISOLATED_PRICE,
-                        timeInForce));
+                        timeUs, account, ++lastId, contract, side, Effect.OPEN, lots, price, timeInForce));
     }
 
     /** Deposits the margin of {@code lots}. */
