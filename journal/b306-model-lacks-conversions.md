@@ -10,3 +10,7 @@
 The product, the workload and the assertions are unchanged, and all 100 seeds pass, with exact reasons and funds.
 
 **Test.** The build now also runs seeds 13 and 18, which failed before.
+
+**Second reader,** a developer, a model. The change follows the manual, removes no seed and loosens no assertion. A `close` still needs `insufficient_position`, and reasons and funds are still exact.
+It was less strict in one point. The model took an order's effect from the cluster's event, so a replace beyond the position that wrongly stayed a close, which used to fail as an acceptance,
+could now pass the model. The model now predicts the effect of every `accepted` and `replaced`, and asserts it. 100 seeds pass.

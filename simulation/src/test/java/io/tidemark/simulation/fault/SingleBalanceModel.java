@@ -81,6 +81,9 @@ final class SingleBalanceModel {
     /** Whether the latest request is a new close that cannot fund its loss, and so freezes none. */
     private boolean hasPriceProtection;
 
+    /** The effect that the latest new order or replace must report if it passes. */
+    private Effect expectedEffect = Effect.OPEN;
+
     private final Map<Long, Order> orderById = new HashMap<>();
     private final Set<Long> autoOrderIds = new HashSet<>();
     private final PlainValuation valuation;
@@ -98,6 +101,7 @@ final class SingleBalanceModel {
     Reason predictResponse(SimulatedRequest request) {
         closeEffect = () -> {};
         hasPriceProtection = false;
+        expectedEffect = Effect.OPEN;
         if (request instanceof SimulatedRequest.NewOrder order) {
             return predictNewOrder(order);
         } else if (request instanceof SimulatedRequest.OrderRequest change
@@ -158,6 +162,9 @@ final class SingleBalanceModel {
 
     private void applyEvent(AuditedEvent event) {
         Order order = orderById.get(event.orderId());
+        if (event.type() == HistoryType.ACCEPTED || event.type() == HistoryType.REPLACED) {
+            assertThat(event.effect()).as("effect of %s", event).isEqualTo(expectedEffect);
+        }
         switch (event.type()) {
             case ACCEPTED -> {
                 putVersion(
@@ -233,6 +240,7 @@ final class SingleBalanceModel {
         boolean isBuy = order.side() == Side.BUY;
         if (order.effect() != Effect.OPEN
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
+            expectedEffect = Effect.CLOSE;
             long lotLoss = computeClosingLoss(
                     order.account(), order.contract(), !isBuy, order.quantity(), null, order.price());
             Reason reason =
@@ -271,6 +279,7 @@ final class SingleBalanceModel {
         long extraCents = Math.max(
                 0, openLots * Math.max(lotMargin, order.lotMargin()) - order.getOpenLots() * order.lotMargin());
         if (!order.isOpening()) {
+            expectedEffect = Effect.CLOSE;
             return extraLots == 0 && !isMoreAggressive
                     ? Reason.NONE
                     : checkClose(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
