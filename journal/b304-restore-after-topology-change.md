@@ -10,4 +10,8 @@ the backup's `cluster.toml` lacks, and all exited with 2. No data was lost.
 **Fix.** The steps keep the current `tls/`, repeat later changes of addresses and settings, and install the backup's units. Both restores then gave the backup's balances.
 Copying the current `cluster.toml` would be shorter, but an earlier release refuses its new settings, and a backup of killed nodes needs its own process names.
 
-There is no test in the project, because these steps are no commands that a test could read.
+**Test.** The steps for a host's files are now commands, and `ClusterCommandTest.manualsRestoreOfAHostWorksAfterAPlacementAndARenaming` runs them from the manual after a `cluster place` and a new certificate.
+It checks that the installed units name exactly the restored host's processes, and that the new name has its key. It starts no node and no systemd.
+
+**Why there is no fix in code.** No program takes part in a restore. A node that gets a former address or an unknown process name exits and names it, and changes no data.
+It cannot know the later address, and running another process's replicas under a unit's name could skip the write-ahead log of a backup of killed nodes. A `restore` command would be a new feature with the same steps.

@@ -134,7 +134,7 @@ class ReadmeTest {
         }
     }
 
-    private static String runCommand(Path workingDirectory, String command) throws Exception {
+    static String runCommand(Path workingDirectory, String command) throws Exception {
         Process process = new ProcessBuilder("bash", "-c", command)
                 .directory(workingDirectory.toFile())
                 .redirectErrorStream(true)
