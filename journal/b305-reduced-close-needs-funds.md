@@ -11,4 +11,8 @@ after any fill, so the two cannot both occur.
 **Not fixed.** Two remedies were rejected on paper. Counting the loss only once the engine has confirmed the replace lets another close use the same released margin meanwhile, which is B111 again.
 An exact reserve takes the larger of two searches for each pending replace, and so is exponential in their number. Never accepting wrongly wins over P29 here. A cancel and a new close, or a replace of the quantity before that of the price, should avoid it.
 
+**A failed attempt.** We let `computeReplacedLoss` judge the loss of a smaller version by that version alone. The replace then passed, but until the engine confirms it, the reserve
+counts 51 lots and the loss, and lacks 90. A review in that time cancelled the funded close, which is worse than the refusal, so we undid it.
+`reviewBeforeTheConfirmationOfAReductionCancelsNoFundedClose` shows that. Tolerating the 90 instead is the first of the remedies above.
+
 **Test.** `ReducedCloseFundingTest`, expected to fail.

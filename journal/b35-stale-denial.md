@@ -9,7 +9,11 @@ and one that succeeds is not counted. A member with no positions and nothing at 
 
 Two promises conflict: every order that fits is accepted, and a flood without funds is cheap. Beyond the rate limit the second wins, and the old window of one commit remains.
 `OutdatedStateTest.orderThatFitsAfterAFloodAndACancelAtAnotherGatewayIsAccepted` shows that, and is expected to fail.
-Without the limit, every order of such a flood would ask the ledger, and nothing else tells the gateway of the cancel in time.
+We tried removing the limit. That test then passes, and `floodThatOnlyACancelElsewhereCouldFundSendsFewRequests` fails with 500 requests for 500 orders, where 80 are allowed.
+
+No other fix can meet both. Take an order that arrives just after the cancel was confirmed, and the same order without any cancel. The cancel's gateway confirms it in the entry that returns the funds,
+so this gateway has the same log in both histories. Accepting at once is a wrong accept in the second. Rejecting at once is this bug in the first. That leaves asking the ledger, for each order of the flood.
+Only a cancel that waited for every gateway with a denial would tell the histories apart, and a cancel must not wait for credit.
 
 At first the window also remained for margin that a close at another gateway frees, and the simulator hit it within a few tries. The denial now includes the collected margin,
 so a member with positions is rate-limited too. The test is `orderThatFitsAfterACloseAtAnotherGatewayIsAccepted`.

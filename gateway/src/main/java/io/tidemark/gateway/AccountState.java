@@ -47,6 +47,9 @@ final class AccountState {
     /** When the pending claim times out. Owned by {@link CloseReserves}. */
     long reserveDeadlineNs;
 
+    /** Whether the pending claim follows another request of the slice, whose denial may be by older marks. Owned by {@link CloseReserves}. */
+    boolean followsEarlierRequest;
+
     /** The margin that fills have freed, and that the shard will grant for the reserve. Owned by {@link CloseReserves}. */
     long requestedReserve;
 

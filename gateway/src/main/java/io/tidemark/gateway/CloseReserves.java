@@ -448,6 +448,9 @@ final class CloseReserves {
         // A cancel may have lowered the deficit to an amount that the member has.
         if (result == ClaimResult.GRANTED || (deficit < claimedCents && result == ClaimResult.DENIED)) {
             coverDeficit(account, deficit);
+        } else if (result == ClaimResult.DENIED && account.followsEarlierRequest) {
+            applySearch(account, deficit);
+            claimDeficit(account, deficit, /* followsEarlierRequest= */ false);
         } else {
             cancelUnfundedCloses(account, deficit, result);
         }
@@ -468,6 +471,7 @@ final class CloseReserves {
             output.writeInt(account.closeReserveEpoch);
             Snapshots.writeLongs(output, account.requestedReserve, account.unfundedReserve, account.revokedReserve);
             output.writeLong(account.claimedCloseReserve > 0 ? account.reserveDeadlineNs : 0);
+            output.writeBoolean(account.claimedCloseReserve > 0 && account.followsEarlierRequest);
         });
         exits.writeSnapshot(output);
         searches.writeSnapshot(output, accounts);
@@ -485,6 +489,7 @@ final class CloseReserves {
                 account.unfundedReserve = input.readLong();
                 account.revokedReserve = input.readLong();
                 account.reserveDeadlineNs = input.readLong();
+                account.followsEarlierRequest = input.readBoolean();
             }
         });
         exits.readSnapshot(input, accounts);
@@ -528,9 +533,12 @@ final class CloseReserves {
             return;
         }
         abandonClaim(account);
-        if (deficit <= 0) {
-            return;
+        if (deficit > 0) {
+            claimDeficit(account, deficit, holder.isAwaitingCredit(account.member.getFundsSlice()));
         }
+    }
+
+    private void claimDeficit(AccountState account, long deficit, boolean followsEarlierRequest) {
         Slice funds = account.member.getFundsSlice();
         // A fill may have freed margin at the ledger, which an earlier denial does not include.
         holder.expireDenial(funds);
@@ -543,6 +551,7 @@ final class CloseReserves {
             }
             case PENDING -> {
                 account.claimedCloseReserve = deficit;
+                account.followsEarlierRequest = followsEarlierRequest;
                 revaluationRequester.accept(account.member);
             }
             default -> cancelUnfundedCloses(account, deficit, result);

@@ -123,6 +123,24 @@ class LateMarginTermsTest {
             assertCloseSurvivesTrades(/* blocksLink= */ false);
         }
 
+        @Test
+        void denialOfAnEarlierOrderCancelsNoFundedClose() {
+            exchange.enableSnapshotChecks();
+            var close = createOrder(0, 0, Side.BUY, Effect.CLOSE, 100, "90");
+            assertSucceeds(close);
+            assertResponse(createBuy(0, 1, "90"), Reason.INSUFFICIENT_FUNDS);
+            // The shard denies the repeated order before it has the trade, and the gateway gets that denial behind its
+            // review.
+            exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
+            exchange.sendRequest(createBuy(0, 1, "90"));
+            runForMs(20);
+            executeTrade("99.9");
+            runForMs(200);
+            healFaults();
+
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
+        }
+
         private void assertCloseSurvivesTrades(boolean blocksLink) {
             var close = createOrder(0, 0, Side.BUY, Effect.CLOSE, 100, "90");
             assertSucceeds(close);

@@ -1,5 +1,8 @@
 package io.tidemark.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Test;
@@ -21,5 +24,19 @@ class ReducedCloseFundingTest extends HedgedAccountTest {
         assertSucceeds(close);
 
         assertResponse(createReplace(close, 1, "90"), Reason.NONE);
+    }
+
+    @Test
+    void reviewBeforeTheConfirmationOfAReductionCancelsNoFundedClose() {
+        var close = createClose(X1, Side.SELL, 51, "110");
+        assertSucceeds(close);
+        exchange.sendRequest(new SimulatedRequest.SetMark(X2, Prices.parse("100.01")));
+        runForMs(300);
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+        exchange.sendRequest(createReplace(close, 1, "90"));
+        runForMs(400);
+        healFaults();
+
+        assertThat(describeEvents(close)).noneMatch(event -> event.startsWith("cancelled"));
     }
 }
