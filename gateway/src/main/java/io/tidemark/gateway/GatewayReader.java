@@ -102,6 +102,11 @@ public final class GatewayReader implements GroupView.GatewayView {
         return positions.copyHeldLots();
     }
 
+    /** Returns the positions themselves, which change with the next entry. The caller must not modify them. */
+    public PositionStore getPositions() {
+        return positions.getHeldLots();
+    }
+
     /** Returns the member's orders by account and order id. */
     public List<LiveOrder> listLiveOrders(int member) {
         return streamAccounts(member)

@@ -10,6 +10,9 @@ import java.util.concurrent.TimeUnit;
 public final class QueryBudget {
     private static final int LOOP_MICROS_PER_SECOND = 20_000;
 
+    /** A longer query has probably met a pause of the process. The debt also blocks the requests behind the member's next query. */
+    private static final long MAX_CHARGE_MICROS = 10_000;
+
     private final RateLimiter loopTime = new RateLimiter(LOOP_MICROS_PER_SECOND);
     private boolean isQueryRunning;
     private int archiveReadCount;
@@ -23,7 +26,7 @@ public final class QueryBudget {
     }
 
     public void chargeLoopTime(long startNs, long endNs) {
-        loopTime.charge(TimeUnit.NANOSECONDS.toMicros(endNs - startNs), endNs);
+        loopTime.charge(Math.min(MAX_CHARGE_MICROS, TimeUnit.NANOSECONDS.toMicros(endNs - startNs)), endNs);
     }
 
     void finishQuery() {

@@ -150,9 +150,11 @@ public final class EventStream {
             return position >= endPosition && chunkFrames.isEmpty();
         }
 
-        /** Returns the length of the saved or regenerated frames that wait for the client. */
+        /** Returns the length of the saved or regenerated frames that wait for the client. An oversize chunk does not count: it may exceed any
+         * connection's budget, and each user has at most one.
+         */
         public long getQueuedByteCount() {
-            return queuedByteCount;
+            return queuedByteCount > 0 && oversizeHolders.get(user) == this ? 0 : queuedByteCount;
         }
 
         /** Returns whether the next event has left the ring, so that {@link #poll} would read the archive. */
@@ -256,8 +258,8 @@ public final class EventStream {
             isAwaitingChunk = false;
             if (isClosed) {
                 leaveArchive();
-            } else if (chunk.isGap() && isRepairFinished == null) {
-                // A peer may retain the events.
+            } else if (chunk.isGap() && isReplaying && isRepairFinished == null) {
+                // A peer may retain the events, which only a replay can use.
                 isRepairFinished = repairStarter.get();
             } else if (chunk.countBytes() > 2L * chunkBytes && !tryClaimOversizeChunk()) {
                 needsOversizeChunk = true;

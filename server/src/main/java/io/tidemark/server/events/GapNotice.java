@@ -10,10 +10,12 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountSnapshotEncoder;
 import io.tidemark.protocol.wire.ResumeGapEncoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.agrona.ExpandableArrayBuffer;
 
 /** Encodes what a client receives in place of events that are no longer retained. */
 final class GapNotice {
@@ -22,7 +24,8 @@ final class GapNotice {
     /** Returns a {@code ResumeGap} up to the position of {@code gateway}, and the state of each selected account. */
     static EventChunk encodeGap(Gateway gateway, long firstMissedPosition, IntPredicate memberFilter) {
         GatewayReader state = gateway.getView();
-        PositionStore positions = state.copyPositions();
+        PositionStore positions = state.getPositions();
+        var buffer = new ExpandableArrayBuffer();
         List<byte[]> frames = new ArrayList<>();
         IntStream.range(0, gateway.getReferenceData().getMemberCount())
                 .filter(memberFilter)
@@ -30,7 +33,8 @@ final class GapNotice {
                     Map<Integer, List<LiveOrder>> orders =
                             state.listLiveOrders(member).stream().collect(groupingBy(LiveOrder::account));
                     for (int account : state.listAccounts(member)) {
-                        frames.add(encodeAccount(state, positions, account, orders.getOrDefault(account, List.of())));
+                        frames.add(encodeAccount(
+                                buffer, state, positions, account, orders.getOrDefault(account, List.of())));
                     }
                 });
         frames.add(
@@ -43,13 +47,18 @@ final class GapNotice {
         return new EventChunk(frames, gateway.getEventPosition(), /* isGap= */ true);
     }
 
+    /** {@code buffer} is scratch space. This may run on the event loop, so it allocates only the frame. */
     private static byte[] encodeAccount(
-            GatewayReader state, PositionStore positions, int account, List<LiveOrder> orders) {
-        return Messages.encode(new AccountSnapshotEncoder(), snapshot -> {
-            snapshot.account(account).lastSequence(state.getLastSequence(account));
-            writeOrders(snapshot, orders);
-            writePositions(snapshot, positions, account);
-        });
+            ExpandableArrayBuffer buffer,
+            GatewayReader state,
+            PositionStore positions,
+            int account,
+            List<LiveOrder> orders) {
+        AccountSnapshotEncoder snapshot = Messages.wrapEncoder(new AccountSnapshotEncoder(), buffer, 0);
+        snapshot.account(account).lastSequence(state.getLastSequence(account));
+        writeOrders(snapshot, orders);
+        writePositions(snapshot, positions, account);
+        return Arrays.copyOf(buffer.byteArray(), Messages.HEADER_LENGTH + snapshot.encodedLength());
     }
 
     private static void writeOrders(AccountSnapshotEncoder snapshot, List<LiveOrder> orders) {

@@ -29,12 +29,13 @@ class EventStreamTest {
     private final EventStream stream = new EventStream(
             ring,
             new GapArchive(),
-            () -> true,
+            () -> this.canReplay,
             new GapArchive(),
             new Worker(reads::add, completions::add),
             () -> () -> true);
     private long nowNs;
     private int readCount;
+    private boolean canReplay = true;
 
     @Test
     void stalledSessionsOfAMemberHoldOneCopyOfItsStateAndDelayNoOtherMember() {
@@ -74,6 +75,30 @@ class EventStreamTest {
         assertThat(readCount).isEqualTo(2);
     }
 
+    @Test
+    void gapOnTheEventLoopIsEncodedOnce() {
+        canReplay = false;
+        ring.continueAt(RING_POSITION);
+        Client client = new Client("ALPHA");
+        client.frameLimit = Integer.MAX_VALUE;
+
+        pollClients(5);
+
+        assertThat(client.frameCount).isEqualTo(STATE_FRAME_COUNT);
+        assertThat(readCount).isEqualTo(1);
+    }
+
+    @Test
+    void oversizeChunkIsNotChargedToItsConnection() {
+        ring.continueAt(RING_POSITION);
+        Client client = new Client("ALPHA");
+
+        pollClients(3);
+
+        assertThat(client.frameCount).isEqualTo(1);
+        assertThat(client.events.getQueuedByteCount()).isZero();
+    }
+
     private void pollClients(int roundCount) {
         for (int round = 0; round < roundCount; round++) {
             nowNs += MILLISECONDS.toNanos(50);
@@ -89,7 +114,8 @@ class EventStreamTest {
         @Override
         public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
             readCount++;
-            return new EventChunk(Collections.nCopies(STATE_FRAME_COUNT, FRAME), RING_POSITION, /* isGap= */ false);
+            return new EventChunk(
+                    Collections.nCopies(STATE_FRAME_COUNT, FRAME), RING_POSITION, /* isGap= */ !canReplay);
         }
 
         @Override

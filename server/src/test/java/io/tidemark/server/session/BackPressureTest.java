@@ -59,6 +59,28 @@ class BackPressureTest {
     }
 
     @Test
+    void pauseDuringAQueryDelaysTheNextOneByABoundedTime() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of());
+        TestClient client = servers.openSession(GATEWAY, "ALPHA");
+        var alpha = new Identity(
+                List.of(new Principal("ALPHA", UserRole.MEMBER)),
+                List.of(),
+                new BitSet(),
+                0,
+                /* isApiSession= */ false);
+        long startNs = servers.getTimeNs();
+        servers.getServer(servers.awaitLeader(GATEWAY))
+                .registry()
+                .getQueryBudget(alpha)
+                .chargeLoopTime(startNs - 300_000_000, startNs);
+
+        client.send(AdminCodec.encodeCall(1, new AdminRequest.GetHeldFunds("ALPHA")));
+        servers.runUntil(() -> !client.hasUnreadRequests());
+
+        assertThat(Duration.ofNanos(servers.getTimeNs() - startNs)).isEqualTo(Duration.ofMillis(400));
+    }
+
+    @Test
     void floodOverManyConnectionsPutsOneWindowAheadOfAnotherMember() throws IOException {
         var servers = new SimulatedServers(directory, Map.of("max_shared_requests_in_flight", "200"));
         TestClient monitor = servers.openSession(GATEWAY, "monitor");

@@ -1,6 +1,6 @@
-# B411: repeated elections kept the orders of a dead client with cancel on disconnect
+# B373, B411: repeated elections kept the orders of a dead client with cancel on disconnect
 
-**Found by** a tester, a model, as a lead. A model reproduced it in the gateway's tests.
+**Found by** a tester, a model, as a lead that a model reproduced in the gateway's tests (B411). Another tester showed it with the script `leader_changes_extend_grace`, in which the leadership returns to a restarted node (B373).
 
 **Symptom.** While a gateway changed its leader more often than every 5 s, the orders of a client that had not returned since the first failover stayed in the book.
 
