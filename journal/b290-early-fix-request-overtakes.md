@@ -20,3 +20,13 @@ only rise, so this needs a rewind. The time spares the orders that were queued a
 |---|---|
 | Hold the first requests until a TestRequest is answered | A session that never restarts is in doubt at every Logon. Its cancels would wait for a round trip after each failover |
 | Drop the early request and ask for it again | A client that fills the gap instead of resending loses its order without a response |
+
+## An attempt to hold the first requests
+
+The first option was then built, for a Logon of a new day with exactly the expected number. An order, cancel or replace in its first second waited among the messages behind a gap, and caused a TestRequest. The response, a resend
+request or the end of that second released it. The test above then passed, but 11 of the other 149 FIX tests of the gateway failed, because they expect such a request to apply at once.
+
+It was not kept. A session that never restarts its sequence meets that condition at every Logon after its first day, so also after each failover. Its cancels then wait for a round trip, and one that a Logout or a disconnect
+follows is not applied at all until the client resends it. That is more frequent and worse than the order of two valid orders.
+
+No fix without that wait is possible. Up to the resend request, the restarted client and a continuing one send the same bytes. The gateway must apply the continuing client's order, and cannot take it back for the other.

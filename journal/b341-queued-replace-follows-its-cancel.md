@@ -13,3 +13,5 @@
 **Cost.** That includes reductions.
 
 **Still open.** The cancel is still rejected, and the order rests with its old terms and id, so the script still fails. `cancelThatOvertakesAQueuedReplaceIsNotRejected` is expected to fail.
+
+The gateway responds to the cancel before it can know of the replace, so only holding the cancel could give another response. [B290](b290-early-fix-request-overtakes.md) has that attempt, and why it was not kept.

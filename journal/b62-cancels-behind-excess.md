@@ -40,3 +40,6 @@ Since B230 a cancel passes the backlog. What remained of its wait was the rule t
   A cheaper rejection only raises the rate at which this starts.
 
 A cancel on another connection of the member does not wait for the flood (B52), and neither does a cancel-all at the engines.
+
+**An attempt for the silent leader.** `GatewayBacklog` kept its orders while the session was unresponsive, and the 51 cases of `MemberClientTest` passed. It was not kept: the backlog is still sent after 3 s, and every failover under load would
+restart at a window of 1,024 requests. That cost was not measured.
