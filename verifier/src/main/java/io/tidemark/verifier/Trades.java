@@ -21,6 +21,11 @@ final class Trades {
     private final Map<Contract, CsvRow> lastOperatorMarks = new HashMap<>();
     private final Map<Contract, BigDecimal> lowestPrices = new HashMap<>();
     private final Map<Contract, BigDecimal> highestPrices = new HashMap<>();
+
+    // Only the daily limits that a change has moved beyond those of the exchange's files.
+    private final Map<Contract, BigDecimal> widenedLowerLimits = new HashMap<>();
+    private final Map<Contract, BigDecimal> widenedUpperLimits = new HashMap<>();
+
     private final Map<Contract, Long> carriedLongLots = new HashMap<>();
     private final Map<Contract, Long> carriedShortLots = new HashMap<>();
     private final Map<Contract, Optional<BigDecimal>> finalMarks = new HashMap<>();
@@ -37,7 +42,7 @@ final class Trades {
         Contract traded = fill.position().contract();
         // A fill is collected at its own price, so the range includes the trades that move no mark.
         for (Contract contract : listContracts(traded.product())) {
-            addPrice(contract, ProductTrades.computeImpliedPrice(contract, traded, fill.price()));
+            addPrice(contract, computeImpliedPrice(contract, traded, fill.price()));
         }
         if (sides.size() == 2) {
             Fill first = sides.get(0);
@@ -61,8 +66,18 @@ final class Trades {
     /** The product's other marks follow their ratio to this price from then on, so the range of each is widened by the same move. */
     void addSettlementPrice(Contract settled, BigDecimal price) {
         listContracts(settled.product())
-                .forEach(contract -> addPrice(contract, ProductTrades.computeImpliedPrice(contract, settled, price)));
+                .forEach(contract -> addPrice(contract, computeImpliedPrice(contract, settled, price)));
         addPrice(settled, price);
+    }
+
+    /** Must precede the fills. */
+    void addPriceLimits(Contract contract, BigDecimal lowerLimit, BigDecimal upperLimit) {
+        if (lowerLimit.compareTo(contract.lowerLimit()) < 0) {
+            widenedLowerLimits.merge(contract, lowerLimit, BigDecimal::min);
+        }
+        if (upperLimit.compareTo(contract.upperLimit()) > 0) {
+            widenedUpperLimits.merge(contract, upperLimit, BigDecimal::max);
+        }
     }
 
     Stream<Fill> streamFills() {
@@ -86,7 +101,7 @@ final class Trades {
 
     /**
      * Returns nothing if the history does not order the events that decide the mark: the last trades of two engines, or a
-     * trade and the last operator's mark, which has no response.
+     * trade and the last operator's mark, which has no response, or the trades and a widening of the limits.
      */
     Optional<BigDecimal> findFinalMark(Contract contract) {
         return finalMarks.computeIfAbsent(contract, this::computeFinalMark);
@@ -97,6 +112,7 @@ final class Trades {
         CsvRow mark = lastOperatorMarks.get(contract);
         return mark == null
                 ? trades.findMark(contract)
+                        .filter(price -> !hasWidenedLimits(contract.product()))
                         .filter(price -> listContracts(contract.product()).stream()
                                 .filter(lastOperatorMarks::containsKey)
                                 .noneMatch(trades::hasUnpublishedOpenInterest))
@@ -123,6 +139,19 @@ final class Trades {
                 && first.lots() == second.lots()
                 && first.price().compareTo(second.price()) == 0
                 && (first.isAtLimitPrice() || second.isAtLimitPrice());
+    }
+
+    private boolean hasWidenedLimits(Product product) {
+        return listContracts(product).stream()
+                .anyMatch(contract ->
+                        widenedLowerLimits.containsKey(contract) || widenedUpperLimits.containsKey(contract));
+    }
+
+    /** Like {@link ProductTrades#computeImpliedPrice}, but stops at the widest limits of the history. */
+    private BigDecimal computeImpliedPrice(Contract contract, Contract traded, BigDecimal price) {
+        return ProductTrades.computeUnlimitedPrice(contract, traded, price)
+                .max(widenedLowerLimits.getOrDefault(contract, contract.lowerLimit()))
+                .min(widenedUpperLimits.getOrDefault(contract, contract.upperLimit()));
     }
 
     private void addPrice(Contract contract, BigDecimal price) {

@@ -86,6 +86,12 @@ public final class Verifier {
             return;
         }
         changes.addChange(row);
+        if (row.hasText("action", "price_limits") || row.hasText("action", "settle")) {
+            trades.addPriceLimits(
+                    row.resolveName("name", exchange.contracts),
+                    row.getDecimal("lower_limit"),
+                    row.getDecimal("upper_limit"));
+        }
         if (row.hasText("action", "settle") || row.hasText("action", "expire")) {
             hasSettlement = true;
             trades.addSettlementPrice(row.resolveName("name", exchange.contracts), row.getDecimal("value"));

@@ -437,6 +437,40 @@ class VerifierTest {
         assertThat(listViolations(verifier -> verifier.checkFigures(members))).isEmpty();
     }
 
+    /** One lot needs 3.00 at a price of 30, and 5.00 at the former lower limit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"price_limits,%s,,20,150", "settle,%s,100,20,150"})
+    void marginBeyondTheFirstPriceLimitsCountsAtItsPrice(String change) throws IOException {
+        script.applyChange(change.formatted("X1"));
+        script.applyChange(change.formatted("X2"));
+        tradeLotsAtThirty("A1", 25);
+
+        assertThat(listViolations(Verifier::checkDepositTime)).isEmpty();
+    }
+
+    @Test
+    void markBeyondTheFirstPriceLimitsIsNotJudgedByThem() throws IOException {
+        script.exchangeFiles.put("positions.csv", "account,contract,long,short\nB1,X1,2,0\nB2,X1,0,2\nC2,X2,1,0\n");
+        script.applyChange("price_limits,X1,,20,150");
+        script.applyChange("price_limits,X2,,20,150");
+        tradeLotsAtThirty("A1", 20);
+        String members = List.of(
+                        formatFigures("A", 100, 0, 60),
+                        formatFigures("B", 1_000, 0, 62),
+                        formatFigures("C", 930, 0, 3).replace("\"cash\": \"930", "\"cash\": \"1000"),
+                        formatFigures("P", 0, 0, 0))
+                .toString();
+
+        assertThat(listViolations(verifier -> verifier.checkFigures(members))).isEmpty();
+    }
+
+    private void tradeLotsAtThirty(String account, int lots) {
+        String amounts = "freeze_price=30 amount=" + 3 * lots;
+        var sell = script.receiveRow(script.sendOrder("B1", lots, "side=sell price=30"), "type=accepted " + amounts);
+        var buy = script.receiveRow(script.sendOrder(account, lots, "price=30"), "type=accepted " + amounts);
+        List.of(buy, sell).forEach(order -> script.receiveRow(order, "type=filled scheduled_us= trade_id=1"));
+    }
+
     private static String formatFigures(String member, int cash, int frozen, int requirement) {
         return """
                 {"member": "%1$s", "cash": "%2$d", "recorded_equity": "%2$d", "marked_equity": "%2$d", "frozen": "%3$d",
