@@ -12,4 +12,10 @@
 
 **Cost.** While a shard is unresponsive, an engine computes the marks of its changed products at each publication of another engine.
 
-**Open.** A low that has reversed within the 1 s before the engine finds the shard unresponsive is still missed. `fallRightAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed` is expected to fail.
+**A second fix.** A low that reversed within the 1 s before the engine found the shard unresponsive was still missed. The shard now keeps the range of the marks that other engines have caused since each engine's
+latest answered probe (`FeedOrder`). Once that range is a large move, it probes the engine at once, and each fill that arrives before the response counts from the worst mark of the range. That needs no clock and no new message.
+`fallRightAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed` was expected to fail, and `purchaseOnAnotherEngineSoonAfterAReversalAddsNoGain` guards the other direction.
+
+**Its cost.** One lookup for each fill at a shard, and one probe of each other engine of the product at a large move. A fill within that round trip can have the move withheld from withdrawals until a mark or the settlement.
+
+**Limit.** As between two passes, a move below a quarter of the lot margin is ignored. Counting every tick would add up over a market maker's fills.

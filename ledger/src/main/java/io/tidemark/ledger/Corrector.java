@@ -136,7 +136,7 @@ final class Corrector {
         return marks.computeLotValue(contract, price) - passValuation.getLotValue(contract);
     }
 
-    private boolean isLargeMove(int contract, long move) {
+    boolean isLargeMove(int contract, long move) {
         return MarginMath.roundDownToCents(Math.abs(move)) >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
     }
 
@@ -356,7 +356,7 @@ final class Corrector {
 
     private void endPass() {
         isUrgent = false;
-        if (!marks.missed.isEmpty() || marks.missed.hasJointRanges()) {
+        if (!marks.missed.isEmpty() || marks.missed.hasJointRanges() || marks.missed.hasDelayedChanges()) {
             marks.missed.removeAppliedRanges(computeCorrectedVersion());
         }
         if (isPassRunning) {

@@ -30,6 +30,7 @@ final class EngineFeeds {
     private final PositionLimits limits;
     private final GatewayPositions gatewayPositions;
     private final ReturnedLosses returnedLosses;
+    private final FeedOrder feedOrder;
     private final long[] fillCounts;
     private final long[] markCounts;
     private final BitSet filledMembers = new BitSet();
@@ -54,12 +55,14 @@ final class EngineFeeds {
         this.limits = limits;
         gatewayPositions = new GatewayPositions(shard, members, monitor);
         returnedLosses = new ReturnedLosses(shard, members);
+        feedOrder = new FeedOrder(shard, marks, feedMonitor, corrector);
         fillCounts = new long[shard.layout.engineCount()];
         markCounts = new long[shard.layout.engineCount()];
     }
 
     void onFill(int engineGroup, FillReportDecoder fill) {
-        fillCounts[shard.layout.getIndexInRole(engineGroup)]++;
+        int engine = shard.layout.getIndexInRole(engineGroup);
+        fillCounts[engine]++;
         shard.getCounter(LedgerCounter.FILL_REPORTS_TOTAL).increment();
         limits.applyFill(engineGroup, fill);
         ReferenceData referenceData = shard.getReferenceData();
@@ -73,6 +76,10 @@ final class EngineFeeds {
             }
             shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);
+            FeedOrder.Range range = feedOrder.findLargeRange(engine, fill.contract());
+            if (range != null) {
+                member.unconfirmedGains.addOvertakenFill(member, fill, range, marks);
+            }
             gatewayPositions.onReport(fill);
             returnedLosses.onReport(fill);
             filledMembers.set(member.index);
@@ -107,12 +114,15 @@ final class EngineFeeds {
         int contract = message.contract();
         Anchor anchor = Anchor.fromMessage(message);
         if (!anchor.isSameMark(marks.getEvents().getAnchor(contract))) {
-            if (anchor.isNewerThan(marks.getEvents().getAnchor(contract))
-                    && feedMonitor.isStale(shard.layout.getIndexInRole(sourceGroup))) {
+            int engine = shard.layout.getIndexInRole(sourceGroup);
+            if (!anchor.isNewerThan(marks.getEvents().getAnchor(contract))) {
+                return;
+            }
+            if (feedMonitor.isStale(engine)) {
                 // Later fills of other engines may have arrived already.
                 marks.addMissedRange(contract, anchor.price(), anchor.price(), /* isSkipped= */ true);
             }
-            corrector.onAnchor(contract, anchor, message.wallTimeUs());
+            feedOrder.applyAnchor(engine, contract, anchor, message.wallTimeUs());
         } else if (marks.getEvents().setAnchor(contract, anchor)) {
             tradedProducts.set(marks.getProduct(contract));
         }
@@ -126,22 +136,25 @@ final class EngineFeeds {
     }
 
     void onTrade(DirectBuffer buffer, int offset) {
+        long stamp = marks.decodeTradeStamp(buffer, offset);
+        if (stamp > 0) {
+            feedOrder.onTrade(stamp);
+        }
         tradedProducts.set(marks.addTrade(buffer, offset));
     }
 
     /** Ends one publication of an engine, so all contracts of a product move in one step. */
     void onProgress(int engineGroup, FeedProgressDecoder progress) {
-        for (int product = tradedProducts.nextSetBit(0);
-                product >= 0;
-                product = tradedProducts.nextSetBit(product + 1)) {
-            corrector.onTrades(product);
-        }
-        tradedProducts.clear();
         int engine = shard.layout.getIndexInRole(engineGroup);
+        feedOrder.applyTrades(engine, tradedProducts);
+        tradedProducts.clear();
         markCounts[engine] = progress.markCount();
         feedMonitor.onProgress(engine, progress.probeResponse() == Flag.TRUE);
-        if (progress.probeResponse() == Flag.TRUE && feedMonitor.getStaleCount() == 0) {
-            marks.missed.advanceEpoch(feedMonitor.computeConfirmedTimeNs());
+        if (progress.probeResponse() == Flag.TRUE) {
+            feedOrder.onProbeResponse(engine);
+            if (feedMonitor.getStaleCount() == 0) {
+                marks.missed.advanceEpoch(feedMonitor.computeConfirmedTimeNs());
+            }
         }
     }
 
@@ -156,6 +169,7 @@ final class EngineFeeds {
         Snapshots.writeLongs(output, markCounts);
         Snapshots.writeBits(output, tradedProducts);
         feedMonitor.writeSnapshot(output);
+        feedOrder.writeSnapshot(output);
         gatewayPositions.writeSnapshot(output);
         returnedLosses.writeSnapshot(output);
     }
@@ -165,6 +179,7 @@ final class EngineFeeds {
         Snapshots.readLongs(input, markCounts);
         Snapshots.readBits(input, tradedProducts);
         feedMonitor.readSnapshot(input);
+        feedOrder.readSnapshot(input);
         gatewayPositions.readSnapshot(input);
         returnedLosses.readSnapshot(input);
     }

@@ -95,6 +95,15 @@ final class FeedMonitor {
         return Arrays.stream(confirmedProbeTimesNs).min().orElseThrow();
     }
 
+    /** Returns a log time that precedes all further events from {@code engine}. */
+    long getConfirmedTimeNs(int engine) {
+        return confirmedProbeTimesNs[engine];
+    }
+
+    boolean hasOutstandingProbe(int engine) {
+        return outstandingProbeTimesNs[engine] != NO_TIME;
+    }
+
     boolean isStale(int engine) {
         return staleEngines.get(engine);
     }
@@ -155,7 +164,8 @@ final class FeedMonitor {
         nextProbeNs = input.readLong();
     }
 
-    private void sendProbe(int engine) {
+    /** Has no effect while a probe is outstanding. */
+    void sendProbe(int engine) {
         if (outstandingProbeTimesNs[engine] == NO_TIME) {
             outstandingProbeTimesNs[engine] = shard.getNowNs();
             shard.writer.send(shard.layout.getEngineGroup(engine), shard.writer.begin(probeEncoder));

@@ -94,8 +94,17 @@ final class Marks {
         return events.getProduct(contract);
     }
 
+    int getEngine(int contract) {
+        return shard.getReferenceData().getContract(contract).engine();
+    }
+
     int[] getContracts(int product) {
         return events.getContracts(product);
+    }
+
+    /** Returns 0 for a message of the feed that is no trade. */
+    long decodeTradeStamp(DirectBuffer buffer, int offset) {
+        return calculator.decodeTradeStamp(buffer, offset);
     }
 
     /** Returns the trade's product. Changes no mark before {@link #updatePrice}. */

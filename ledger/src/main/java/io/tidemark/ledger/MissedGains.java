@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Bounds what one member has gained in one product since any of the {@link MissedMarks}, for every order of its fills and those marks. */
 final class MissedGains {
+    private static final long NO_CHANGE = Long.MAX_VALUE;
+
+    /** Two sides, two directions and two generations. */
+    private static final int KEYS_PER_CONTRACT = 8;
+
     /** By {@link #getFillKey}. The complement of a key has the fills before those, so that continuous fills expire too. */
     private final Int2ObjectHashMap<RecentFills> fillsByKey = new Int2ObjectHashMap<>();
 
@@ -60,6 +65,39 @@ final class MissedGains {
         }
         WideSum jointGain = hasSkippedRange ? null : computeJointGain(product, netLotsByContract, target, marks);
         return jointGain == null ? gain : WideSum.selectMinimum(gain, jointGain);
+    }
+
+    /**
+     * Returns the most that the recent fills have gained against {@code target}, or null unless one of them may have overtaken a
+     * {@link MissedMarks.DelayedChange} after {@code previousVersion}.
+     */
+    @Nullable
+    WideSum computeOvertakingGain(int product, long previousVersion, Valuation target, Marks marks) {
+        if (marks.missed.getDelayedChanges(product).isEmpty()) {
+            return null;
+        }
+        long earliestNs = NO_CHANGE;
+        for (int contract : marks.getContracts(product)) {
+            earliestNs = Math.min(earliestNs, findOvertakenChangeNs(contract, previousVersion, marks));
+        }
+        if (earliestNs == NO_CHANGE) {
+            return null;
+        }
+        var gain = new WideSum();
+        for (int contract : marks.getContracts(product)) {
+            for (int index = 0; index < KEYS_PER_CONTRACT; index++) {
+                RecentFills fills = findFills(contract, index);
+                if (fills != null) {
+                    fills.addGain(earliestNs, target.getLotValue(contract), gain);
+                }
+            }
+        }
+        return gain;
+    }
+
+    /** Returns whether a fill in {@code contract} may have overtaken a {@link MissedMarks.DelayedChange} after {@code previousVersion}. */
+    boolean hasOvertakingFill(int contract, long previousVersion, Marks marks) {
+        return findOvertakenChangeNs(contract, previousVersion, marks) != NO_CHANGE;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -137,6 +175,28 @@ final class MissedGains {
                 fills.addGain(marks.missed.getEpoch(), markLotValue, sum);
             }
         }
+    }
+
+    /** Returns the least {@code earliestNs} of the changes that a fill in {@code contract} may have overtaken. */
+    private long findOvertakenChangeNs(int contract, long previousVersion, Marks marks) {
+        long earliestNs = NO_CHANGE;
+        for (MissedMarks.DelayedChange change : marks.missed.getDelayedChanges(marks.getProduct(contract))) {
+            if (change.version() > previousVersion && change.engine() != marks.getEngine(contract)) {
+                for (int index = 0; index < KEYS_PER_CONTRACT; index++) {
+                    RecentFills fills = findFills(contract, index);
+                    if (fills != null && !fills.isExpired(change.earliestNs())) {
+                        earliestNs = Math.min(earliestNs, change.earliestNs());
+                    }
+                }
+            }
+        }
+        return earliestNs;
+    }
+
+    /** {@code index} is below {@link #KEYS_PER_CONTRACT}. */
+    private @Nullable RecentFills findFills(int contract, int index) {
+        int key = getFillKey(contract, /* isLong= */ (index & 2) != 0, /* isBuy= */ (index & 1) != 0);
+        return fillsByKey.get((index & 4) == 0 ? key : ~key);
     }
 
     private static int getFillKey(int contract, boolean isLong, boolean isBuy) {

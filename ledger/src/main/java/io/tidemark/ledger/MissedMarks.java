@@ -4,6 +4,8 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class MissedMarks {
     /** {@code version} is that of the marks at the latest addition. {@code isSkipped} means that no {@link JointRange} covers it. */
     record Range(long lowest, long highest, long version, boolean isSkipped) {}
+
+    /** An anchor or a large move from {@code engine}. It may precede the other engines' fills that arrived from {@code earliestNs} on. */
+    record DelayedChange(int product, int engine, long version, long earliestNs) {}
+
+    /** At most one for each engine. */
+    private final Map<Integer, List<DelayedChange>> delayedChangesByProduct = new TreeMap<>();
 
     private final Map<Integer, Range> rangesByContract = new TreeMap<>();
     private long latestVersion;
@@ -52,6 +60,24 @@ final class MissedMarks {
                         known.isSkipped() || added.isSkipped()));
     }
 
+    boolean hasDelayedChanges() {
+        return !delayedChangesByProduct.isEmpty();
+    }
+
+    List<DelayedChange> getDelayedChanges(int product) {
+        return delayedChangesByProduct.getOrDefault(product, List.of());
+    }
+
+    void addDelayedChange(int product, int engine, long version, long earliestNs) {
+        List<DelayedChange> changes = delayedChangesByProduct.computeIfAbsent(product, key -> new ArrayList<>());
+        long mergedNs = changes.stream()
+                .filter(change -> change.engine() == engine)
+                .mapToLong(DelayedChange::earliestNs)
+                .reduce(earliestNs, Math::min);
+        changes.removeIf(change -> change.engine() == engine);
+        changes.add(new DelayedChange(product, engine, version, mergedNs));
+    }
+
     boolean hasJointRanges() {
         return !jointRangesByProduct.isEmpty();
     }
@@ -69,6 +95,10 @@ final class MissedMarks {
 
     /** All members' figures reflect {@code correctedVersion}. */
     void removeAppliedRanges(long correctedVersion) {
+        delayedChangesByProduct
+                .values()
+                .forEach(changes -> changes.removeIf(change -> change.version() <= correctedVersion));
+        delayedChangesByProduct.values().removeIf(List::isEmpty);
         if (correctedVersion >= latestVersion) {
             rangesByContract.clear();
             if (correctedVersion >= latestJointVersion) {
@@ -79,7 +109,10 @@ final class MissedMarks {
 
     /** Every feed is current, and has confirmed all its marks up to {@code confirmedTimeNs}. */
     void advanceEpoch(long confirmedTimeNs) {
-        epoch = isEmpty() ? Math.max(epoch, confirmedTimeNs) : epoch;
+        long limitNs = listDelayedChanges().stream()
+                .mapToLong(DelayedChange::earliestNs)
+                .reduce(confirmedTimeNs, Math::min);
+        epoch = isEmpty() ? Math.max(epoch, limitNs) : epoch;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -94,6 +127,11 @@ final class MissedMarks {
             output.writeInt(entry.getKey());
             entry.getValue().writeSnapshot(output);
         });
+        Snapshots.writeEach(output, listDelayedChanges(), change -> {
+            output.writeInt(change.product());
+            output.writeInt(change.engine());
+            Snapshots.writeLongs(output, change.version(), change.earliestNs());
+        });
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -106,5 +144,11 @@ final class MissedMarks {
                         input.readInt(),
                         new Range(input.readLong(), input.readLong(), input.readLong(), input.readBoolean())));
         Snapshots.readEach(input, () -> jointRangesByProduct.put(input.readInt(), JointRange.readSnapshot(input)));
+        Snapshots.readEach(
+                input, () -> addDelayedChange(input.readInt(), input.readInt(), input.readLong(), input.readLong()));
+    }
+
+    private List<DelayedChange> listDelayedChanges() {
+        return delayedChangesByProduct.values().stream().flatMap(List::stream).toList();
     }
 }

@@ -4,6 +4,7 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.Side;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * By product, how far one member's profit is above its lowest point since an operator's marks or a settlement last
@@ -47,6 +49,12 @@ final class UnconfirmedGains {
             this.product = product;
             confirmedVersion = version;
             oldestAnchorVersion = version;
+        }
+
+        void raiseGain(@Nullable WideSum minGain) {
+            if (minGain != null && toCents(minGain) > Math.max(0, toCents(gain))) {
+                gain.copyFrom(minGain);
+            }
         }
 
         void beginChange(long newTradeId) {
@@ -141,6 +149,18 @@ final class UnconfirmedGains {
                 .addFill(marks.missed.getEpoch(), nowNs, contract, previousLots, boughtLots, lotValue);
     }
 
+    /** Follows {@link #addFill} for a fill that may have preceded the marks of {@code range}, so it counts from the worst of them. */
+    void addOvertakenFill(LedgerMember member, FillReportDecoder fill, FeedOrder.Range range, Marks marks) {
+        int contract = fill.contract();
+        boolean isBuy = fill.side() == Side.BUY;
+        long worstPrice = isBuy ? Math.min(range.lowest(), fill.price()) : Math.max(range.highest(), fill.price());
+        getOrAddGain(marks.getProduct(contract), member.valuation.version)
+                .gain
+                .addProduct(
+                        isBuy ? fill.quantity() : -fill.quantity(),
+                        marks.computeLotValue(contract, fill.price()) - marks.computeLotValue(contract, worstPrice));
+    }
+
     /** Moves from the valuation of {@code member} to {@code target}. {@code positions} has its sums over all accounts. */
     void applyValuation(LedgerMember member, Valuation target, PositionStore positions, Marks marks) {
         gains.forEach(entry -> entry.beginChange(NO_TRADE));
@@ -158,7 +178,7 @@ final class UnconfirmedGains {
                     !marks.missed.isEmpty() && applyMissedMarks(entry, member, target, positions, marks);
             // An anchor that the shard has missed arrives behind later fills, for which it does not vouch.
             boolean mayPrecedeFills = hasMissedMarks && !entry.filledContracts.isEmpty();
-            if (!mayPrecedeFills && isConfirmed(entry, member.index, target, positions, marks)) {
+            if (!mayPrecedeFills && isConfirmed(entry, member, target, positions, marks)) {
                 restartFromAnchors(entry, member.index, target, positions, marks);
             } else if (marks.getLatestAnchorVersion(entry.product) <= target.version) {
                 // An anchor confirms when it arrives or never, since it vouches for no later fill.
@@ -166,6 +186,10 @@ final class UnconfirmedGains {
             }
             if (marks.getLatestAnchorVersion(entry.product) <= target.version) {
                 entry.laterFillGain.clear();
+            }
+            if (marks.missed.hasDelayedChanges()) {
+                entry.raiseGain(entry.missedGains.computeOvertakingGain(
+                        entry.product, member.valuation.version, target, marks));
             }
         }
     }
@@ -210,9 +234,7 @@ final class UnconfirmedGains {
                 member.valuation.version,
                 target,
                 marks);
-        if (missedGain != null && toCents(missedGain) > Math.max(0, toCents(entry.gain))) {
-            entry.gain.copyFrom(missedGain);
-        }
+        entry.raiseGain(missedGain);
         return missedGain != null;
     }
 
@@ -221,13 +243,18 @@ final class UnconfirmedGains {
      * neither gained since its anchor nor changed needs no new one.
      */
     private static boolean isConfirmed(
-            ProductGain entry, int member, Valuation target, PositionStore positions, Marks marks) {
+            ProductGain entry, LedgerMember member, Valuation target, PositionStore positions, Marks marks) {
         if (marks.getLatestAnchorVersion(entry.product) <= entry.confirmedVersion) {
             return false;
         }
         for (int contract : marks.getContracts(entry.product)) {
             long version = marks.getAnchorVersion(contract);
-            long netLots = getNetLots(positions, member, contract);
+            long netLots = getNetLots(positions, member.index, contract);
+            if (version <= entry.oldestAnchorVersion
+                    && entry.missedGains.hasOvertakingFill(contract, member.valuation.version, marks)) {
+                // The member may have held the contract at the time of the new anchor.
+                return false;
+            }
             if (version > target.version
                     || (version <= entry.oldestAnchorVersion
                             && netLots != 0

@@ -75,6 +75,7 @@ final class TestCluster {
 
     private long nowNs;
     private long wallClockOffsetNs;
+    private final Map<Integer, Long> skewsUsByGroup = new HashMap<>();
 
     TestCluster(Exchange exchange, GroupLayout layout, GatewayListener gatewayListener, LedgerListener ledgerListener) {
         this.exchange = exchange;
@@ -201,6 +202,10 @@ final class TestCluster {
         wallClockOffsetNs += offset.toNanos();
     }
 
+    void shiftWallClock(int group, long skewUs) {
+        skewsUsByGroup.merge(group, skewUs, Long::sum);
+    }
+
     void runFor(Duration duration) {
         long endNs = nowNs + duration.toNanos();
         while (nowNs < endNs) {
@@ -300,7 +305,10 @@ final class TestCluster {
                 .filter(Objects::nonNull)
                 .forEach(machine -> {
                     machine.beginEntry(
-                            nowNs, TimeUnit.NANOSECONDS.toMicros(nowNs + wallClockOffsetNs) + wallClockOffsetUs);
+                            nowNs,
+                            TimeUnit.NANOSECONDS.toMicros(nowNs + wallClockOffsetNs)
+                                    + wallClockOffsetUs
+                                    + skewsUsByGroup.getOrDefault(group, 0L));
                     body.accept(machine);
                     machine.endEntry();
                 });

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
 class UnconfirmedGainsTest {
@@ -406,9 +405,6 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B333: an engine records no range before it finds the shard unresponsive",
-            withExceptions = AssertionError.class)
     void fallRightAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed() {
         reverseFallAfterAnUnreportedFill(Duration.ZERO);
 
@@ -423,13 +419,82 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B334: a mark that is delayed by less than 2 s confirms a later fill on another engine",
-            withExceptions = AssertionError.class)
     void brieflyDelayedMarkConfirmsNoLaterCloseOnAnotherEngine() {
         closeAfterAnUnreportedMark(Duration.ofMillis(100));
 
         assertWithheld("100");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900})
+    void brieflyDelayedFallPrecedesALaterCloseOnAnotherEngine(int phaseMs) {
+        market.openLots("FRONT", 1_000, "100");
+        market.cluster.runFor(Duration.ofMillis(phaseMs));
+        cutFeeds();
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendClose("BACK", "100");
+
+        market.healChannels();
+
+        assertWithheld("100");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-5_000_000, 5_000_000})
+    void brieflyDelayedMarkConfirmsNoLaterCloseDespiteClockSkew(long skewUs) {
+        market.cluster.shiftWallClock(market.cluster.layout.getEngineGroup(0), skewUs);
+        market.openLots("FRONT", 1_000, "100");
+
+        closeAfterAnUnreportedMark(Duration.ofMillis(100));
+
+        assertWithheld("100");
+    }
+
+    @Test
+    void brieflyDelayedMarkOfOneContractConfirmsNoGainOfALaterCloseOfAnother() {
+        reverseFall("BACK");
+        cutFeeds();
+        market.exchange.sendCommand(createMark("FRONT", "100"));
+        market.cluster.runFor(Duration.ofMillis(100));
+        sendClose("BACK", "100");
+
+        market.healChannels();
+
+        assertWithheld("100");
+    }
+
+    @Test
+    void brieflyDelayedMarkConfirmsNoLaterReversalOnAnotherEngine() {
+        cutFeeds();
+        market.exchange.sendCommand(MarkFixture.createProductMark("FRONT", "100"));
+        market.cluster.runFor(Duration.ofMillis(50));
+        sendTrade("C", "L", "BACK", 1_000, "90");
+        sendTrade("C", "L", "BACK", 1_000, "100");
+
+        market.healChannels();
+
+        assertWithheld("100");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900})
+    void purchaseOnAnotherEngineSoonAfterAReversalAddsNoGain(int phaseMs) {
+        market.cluster.runFor(Duration.ofMillis(phaseMs));
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+        sendTrade("C", "L", "FRONT", 1_000, "100");
+
+        buyLots("BACK", 10, "100");
+
+        assertWithheld("200");
+    }
+
+    @Test
+    void closeOnAnotherEngineRightBeforeAFallGainsNothing() {
+        sendClose("BACK", "100");
+
+        sendTrade("C", "L", "FRONT", 1_000, "90");
+
+        assertWithheld("0");
     }
 
     @Test
