@@ -23,4 +23,8 @@ Trades that reached no shard cannot be fetched.
 **A second fix.** An engine that still heard a peer, but whose own packets reached neither it nor a shard, noticed nothing and kept its old marks for any time: the peer skipped it, and the shards relayed nothing.
 While no shard is responsive, each periodic probe of a gateway now starts a round among the engines. `gatewayTakesNoOrderForAnEngineThatOnlyHearsItsPeerAndTheShards` failed without that.
 
-**Open.** That takes up to about 4 s: the next probe of a shard, the channel's timeout, a gateway's probe and the round's timeout. `engineThatOnlyHearsItsPeerAndTheShardsTakesNoOrderAtAMarkOfTwoSeconds` is expected to fail.
+**A third fix.** That took up to about 4 s: the next probe of a shard, the channel's timeout, a gateway's probe and the round's timeout. An engine that starts to skip a peer now sends it one notice.
+The peer then fetches the trades from the shards at once, and every 0.8 s while its response stays unacknowledged, as if the engine were silent.
+`engineThatOnlyHearsItsPeerAndTheShardsTakesNoOrderAtAMarkOfTwoSeconds` was expected to fail, and `skippedEngineThatThenLosesTheShardsTakesNoOrderAtAMarkOfTwoSeconds` varies the time of the second fault.
+
+**Its limit,** from the code: a peer that has lost two replicas still counts as lost only after about 3 s. Its trades after that loss do not commit, so only those that reached a shard and not this engine are late.

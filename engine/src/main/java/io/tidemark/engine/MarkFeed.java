@@ -9,7 +9,9 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.FeedProgressEncoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MarkAnchorEncoder;
+import io.tidemark.protocol.wire.MarkSyncEncoder;
 import io.tidemark.protocol.wire.RelayRequestEncoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
@@ -145,7 +147,7 @@ final class MarkFeed {
         }
         for (int group : subscribers) {
             if (!outbox.isResponsive(group)) {
-                skippedGroups.set(group);
+                skipGroup(group);
             } else if (!skippedGroups.get(group)) {
                 sendEvents(group, /* includesSent= */ false, /* isProbeResponse= */ false);
             }
@@ -224,6 +226,18 @@ final class MarkFeed {
             nextRelayNs = input.readLong();
             skippedRanges.readSnapshot(input);
         }
+    }
+
+    /** An engine may still hear this one, and would then notice no loss. So it gets one notice. */
+    private void skipGroup(int group) {
+        if (!skippedGroups.get(group) && layout.getRole(group) == Role.ENGINE) {
+            writer.send(
+                    group,
+                    writer.begin(new MarkSyncEncoder())
+                            .syncId(MarkSync.SKIP_NOTICE_ID)
+                            .isResponse(Flag.FALSE));
+        }
+        skippedGroups.set(group);
     }
 
     private void sendEvents(int group, boolean includesSent, boolean isProbeResponse) {

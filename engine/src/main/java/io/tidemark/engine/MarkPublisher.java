@@ -67,6 +67,9 @@ final class MarkPublisher {
     /** As last published. */
     private long[] marks;
 
+    /** By product, the lots after which the trades are sent at once, as samples for another engine's contract that may soon take the lead. */
+    private long[] missingSampleLots;
+
     private final BitSet changedProducts = new BitSet();
     private final BitSet skippedGateways = new BitSet();
     private long nextPublicationNs;
@@ -82,6 +85,7 @@ final class MarkPublisher {
     private boolean hasOperatorMark;
     private boolean hasLargeMove;
     private boolean hasRemoteEvent;
+    private final BitSet remoteContracts = new BitSet();
 
     /** The products in which the lead's mark may have changed since an anchor of this engine's contracts was measured against it. */
     private final BitSet unrevisedProducts = new BitSet();
@@ -104,6 +108,7 @@ final class MarkPublisher {
         sync = new MarkSync(layout, feed, outbox, writer);
         recount = new OpenInterestRecount(layout, writer);
         marks = new long[referenceData.get().getContractCount()];
+        missingSampleLots = new long[referenceData.get().getProductCount()];
         Arrays.setAll(marks, contract -> events.getAnchor(contract).price());
     }
 
@@ -135,7 +140,12 @@ final class MarkPublisher {
         reviseAnchors(Long.MAX_VALUE);
         calculator.recordTrade(
                 contract, closedDay, feed.registerEvent(contract), price, quantity, openInterests[contract]);
-        changedProducts.set(events.getProduct(contract));
+        int product = events.getProduct(contract);
+        changedProducts.set(product);
+        if (missingSampleLots[product] > 0) {
+            missingSampleLots[product] -= quantity;
+            hasLargeMove |= missingSampleLots[product] <= 0;
+        }
         long move = data.computeLotValue(contract, price) - data.computeLotValue(contract, marks[contract]);
         hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move)) > lotMargin / LARGE_MOVE_DIVISOR
                 || (move != 0 && quantity >= events.getMinVolume(contract));
@@ -202,7 +212,9 @@ final class MarkPublisher {
     void onRemoteTrade(DirectBuffer buffer, int offset) {
         long stamp = calculator.decodeTradeStamp(buffer, offset);
         reviseAnchors(stamp);
-        int product = calculator.addTrade(buffer, offset);
+        int tradedContract = calculator.addTrade(buffer, offset);
+        remoteContracts.set(tradedContract);
+        int product = events.getProduct(tradedContract);
         hasRemoteEvent = true;
         changedProducts.set(product);
         for (int contract : events.getContracts(product)) {
@@ -348,6 +360,7 @@ final class MarkPublisher {
 
     void endEntry(long nowNs) {
         reviseAnchors(Long.MAX_VALUE);
+        requestSamples();
         boolean isDue = !changedProducts.isEmpty() && (hasOperatorMark || nowNs >= nextPublicationNs);
         if (isDue || hasLargeMove) {
             feed.sendUnsentEvents();
@@ -384,6 +397,7 @@ final class MarkPublisher {
         Snapshots.writeLongs(output, openInterests);
         recount.writeSnapshot(output);
         sync.writeSnapshot(output);
+        Snapshots.writeLongs(output, missingSampleLots);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -397,6 +411,21 @@ final class MarkPublisher {
         Snapshots.readLongs(input, openInterests);
         recount.readSnapshot(input);
         sync.readSnapshot(input);
+        if (Snapshots.getVersion(input) >= 4) {
+            Snapshots.readLongs(input, missingSampleLots);
+        }
+    }
+
+    private void requestSamples() {
+        for (int contract = remoteContracts.nextSetBit(0);
+                contract >= 0;
+                contract = remoteContracts.nextSetBit(contract + 1)) {
+            int product = events.getProduct(contract);
+            if (missingSampleLots[product] <= 0) {
+                missingSampleLots[product] = calculator.computeMissingSampleLots(contract);
+            }
+        }
+        remoteContracts.clear();
     }
 
     private void addContracts() {
@@ -405,6 +434,7 @@ final class MarkPublisher {
         feed.addContracts(referenceData.get());
         openInterests = Arrays.copyOf(openInterests, referenceData.get().getContractCount());
         marks = Arrays.copyOf(marks, openInterests.length);
+        missingSampleLots = Arrays.copyOf(missingSampleLots, referenceData.get().getProductCount());
         for (int contract = knownCount; contract < marks.length; contract++) {
             marks[contract] = events.getAnchor(contract).price();
             changedProducts.set(events.getProduct(contract));

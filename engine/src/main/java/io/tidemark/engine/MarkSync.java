@@ -25,6 +25,12 @@ import java.util.stream.IntStream;
  * request all marks, so that none accepts an order until a round completes.
  */
 final class MarkSync {
+    /** The id of a request with which another engine says that it skips this one. No round has it. */
+    static final long SKIP_NOTICE_ID = -1;
+
+    /** A peer that skips this engine counts as lost at this interval, like a silent one. */
+    private static final long SKIP_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(800);
+
     /** After this delay, the shards are asked for the trades of an engine that may have stopped. Orders wait for 250 ms. */
     private static final long RELAY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -46,6 +52,11 @@ final class MarkSync {
 
     /** A restart of the round does not postpone it. {@code NO_DEADLINE} once the gateways have been notified. */
     private long expiryNs = StateMachine.NO_DEADLINE;
+
+    private long skipCheckNs = StateMachine.NO_DEADLINE;
+
+    /** Whether the response to a skip notice is too recent for its channel to be unresponsive at the next check. */
+    private boolean hasRecentSkipNotice;
 
     /** Of the current entry. */
     private boolean hasNewRequest;
@@ -73,6 +84,11 @@ final class MarkSync {
 
     void onMessage(int sourceGroup, MarkSyncDecoder message) {
         if (message.isResponse() != Flag.TRUE) {
+            if (message.syncId() == SKIP_NOTICE_ID) {
+                hasLostPeer = true;
+                hasRecentSkipNotice = true;
+                skipCheckNs = StateMachine.NO_DEADLINE;
+            }
             feed.updateGroup(sourceGroup, /* isProbeResponse= */ false);
             writer.send(
                     sourceGroup,
@@ -85,6 +101,7 @@ final class MarkSync {
 
     /** Passes the waiting gateways to {@code responder} once the marks are current. A new request restarts the wait. */
     void endEntry(long nowNs, IntConsumer responder) {
+        checkSkippingPeers(nowNs);
         if (hasNewRequest) {
             hasNewRequest = false;
             startRound(nowNs, /* asksPeers= */ true);
@@ -98,7 +115,7 @@ final class MarkSync {
     }
 
     long getNextDeadlineNs() {
-        return isInProgress && !hasAskedShards ? Math.min(expiryNs, relayTimeNs) : expiryNs;
+        return Math.min(skipCheckNs, isInProgress && !hasAskedShards ? Math.min(expiryNs, relayTimeNs) : expiryNs);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -109,6 +126,8 @@ final class MarkSync {
         output.writeBoolean(hasAskedShards);
         output.writeBoolean(isInProgress);
         output.writeBoolean(hasLostPeer);
+        output.writeLong(skipCheckNs);
+        output.writeBoolean(hasRecentSkipNotice);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -122,6 +141,22 @@ final class MarkSync {
             hasAskedShards = input.readBoolean();
             isInProgress = input.readBoolean();
             hasLostPeer = input.readBoolean();
+            skipCheckNs = input.readLong();
+            hasRecentSkipNotice = input.readBoolean();
+        }
+    }
+
+    /** A peer skips this engine for as long as it hears nothing from it, so the response to its notice stays unacknowledged. */
+    private void checkSkippingPeers(long nowNs) {
+        if (skipCheckNs == StateMachine.NO_DEADLINE) {
+            if (hasRecentSkipNotice) {
+                skipCheckNs = nowNs + SKIP_CHECK_INTERVAL_NS;
+            }
+        } else if (nowNs >= skipCheckNs) {
+            boolean mayBeSkipped = hasRecentSkipNotice || !feed.listPeerGroups().allMatch(outbox::isResponsive);
+            hasRecentSkipNotice = false;
+            hasLostPeer |= mayBeSkipped;
+            skipCheckNs = mayBeSkipped ? nowNs + SKIP_CHECK_INTERVAL_NS : StateMachine.NO_DEADLINE;
         }
     }
 

@@ -287,16 +287,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 stepPermits.onReturn(sourceGroup, Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset));
             case PositionQueryDecoder.TEMPLATE_ID -> members.sendPositionTotals(sourceGroup);
             case MarkSyncDecoder.TEMPLATE_ID ->
-                MarkRelay.respondToSync(
-                        shard,
-                        marks.getEvents(),
+                marks.relay.respondToSync(
                         sourceGroup,
                         Messages.wrapDecoder(new MarkSyncDecoder(), buffer, offset)
                                 .syncId());
             case RelayRequestDecoder.TEMPLATE_ID ->
-                MarkRelay.relayEvents(
-                        shard,
-                        marks.getEvents(),
+                marks.relay.relayEvents(
                         shard.layout.getIndexInRole(sourceGroup),
                         Messages.wrapDecoder(new RelayRequestDecoder(), buffer, offset)
                                 .engine());

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The latest mark of each contract, and a version that counts the changes of marks, anchors and margin rates. */
 final class Marks {
     final MissedMarks missed = new MissedMarks();
+    final MarkRelay relay;
 
     private final Shard shard;
     private long[] prices;
@@ -52,6 +53,7 @@ final class Marks {
         highestPrices = prices.clone();
         calculator = new MarkCalculator(exchange);
         events = calculator.getEvents();
+        relay = new MarkRelay(shard, events);
         anchorVersions = new long[prices.length];
         latestAnchorVersions = new long[shard.getReferenceData().getProductCount()];
         largeMoveVersions = latestAnchorVersions.clone();
@@ -109,7 +111,9 @@ final class Marks {
 
     /** Returns the trade's product. Changes no mark before {@link #updatePrice}. */
     int addTrade(DirectBuffer buffer, int offset) {
-        return calculator.addTrade(buffer, offset);
+        int contract = calculator.addTrade(buffer, offset);
+        relay.onEvent(contract);
+        return getProduct(contract);
     }
 
     /** Returns whether the anchor is new. It then starts a version also if the mark stays, because it confirms members' gains. */
@@ -265,6 +269,7 @@ final class Marks {
             Snapshots.writeLongs(output, values);
         }
         missed.writeSnapshot(output);
+        relay.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -280,6 +285,7 @@ final class Marks {
                 Snapshots.readLongs(input, values);
             }
             missed.readSnapshot(input);
+            relay.readSnapshot(input);
             return;
         }
         // Release 0.3.0 did not record the range, so it is the widest possible until the next anchor.

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
@@ -288,6 +289,37 @@ class MarkStabilityTest {
     }
 
     @Test
+    void monthThatTradedAfterItsMarkFollowsALeadWithABasisToTheLimit() {
+        market.closeLots("NEXT", 500, "108");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "108");
+        Stream.of("NEXT", "FRONT", "BACK").forEach(contract -> market.completeCommand(createMark(contract, "108")));
+        market.openLots("BACK", 100, "108");
+
+        market.openLots("NEXT", 1_000, "80");
+        market.assertMarks("80", "80", "80");
+
+        market.openLots("BACK", 100, "80");
+        market.openLots("NEXT", 1_000, "100");
+        market.assertMarks("100", "100", "100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"120,100", "115,108"})
+    void monthThatIsFirstMarkedAtALimitSharesTheBasisOnlyAtTheLeadsPrice(String leadPrice, String expected) {
+        market.closeLots("NEXT", 500, "92");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "92");
+        market.openLots("NEXT", 1_000, leadPrice);
+        market.completeCommand(createMark("NEXT", leadPrice));
+        Stream.of("FRONT", "BACK").forEach(contract -> market.completeCommand(createMark(contract, "120")));
+
+        market.openLots("NEXT", 1_000, "100");
+
+        market.assertMarks(expected, "100", expected);
+    }
+
+    @Test
     void markThatTheLeadHasReachedMakesNoBasisOfALaterFall() {
         market.completeCommand(createMark("NEXT", "95"));
         market.openLots("FRONT", 1_000, "95");
@@ -336,6 +368,26 @@ class MarkStabilityTest {
         closeMarket.delayFeedTo(1);
         sendTrade(closeMarket, "FRONT", 500, "100");
         sendTrade(closeMarket, "BACK", 2_000, "108");
+
+        closeMarket.healChannels();
+
+        closeMarket.assertMarks("100", "100", "108");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20})
+    void rollOnTwoEnginesKeepsABasisWithinOnePublicationInterval(int lotsPerTrade) {
+        var closeMarket = new MarkFixture(5_000, 0, 3_500);
+        Duration interval = Duration.ofMillis(4);
+        closeMarket.openLots("FRONT", 500, "100");
+        // A publication starts the interval.
+        sendTrade(closeMarket, "FRONT", 1, "100", interval);
+        sendTrade(closeMarket, "BACK", 1_000, "108", interval);
+        for (int lots = 0; lots < 20; lots += lotsPerTrade) {
+            sendTrade(closeMarket, "FRONT", lotsPerTrade, "100", Duration.ofMillis(1));
+        }
+        closeMarket.cluster.runFor(interval);
+        sendTrade(closeMarket, "BACK", 2_000, "108", interval);
 
         closeMarket.healChannels();
 
@@ -425,9 +477,13 @@ class MarkStabilityTest {
 
     /** Runs for less time than an engine needs to find another unresponsive. */
     private static void sendTrade(MarkFixture target, String contract, long quantity, String price) {
+        sendTrade(target, contract, quantity, price, Duration.ofMillis(120));
+    }
+
+    private static void sendTrade(MarkFixture target, String contract, long quantity, String price, Duration delay) {
         target.exchange.sendOrder("L", contract, Side.SELL, Effect.OPEN, quantity, price);
         target.exchange.sendOrder("C", contract, Side.BUY, Effect.OPEN, quantity, price);
-        target.cluster.runFor(Duration.ofMillis(120));
+        target.cluster.runFor(delay);
     }
 
     @Test

@@ -13,7 +13,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT falls to 80 during a partition. M cannot fund 100 lots of BACK at 100 and their loss against that mark. */
 class StaleGatewayMarkTest {
@@ -171,10 +170,27 @@ class StaleGatewayMarkTest {
         assertThat(buyBack()).isEqualTo("rejected engine_unavailable");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 200, 500, 900, 1_300, 1_700, 2_100, 5_000})
+    void skippedEngineThatThenLosesTheShardsTakesNoOrderAtAMarkOfTwoSeconds(int skippedMs) {
+        cluster.cutChannel(backEngine, leadEngine);
+        market.openLots("FRONT", 500, "100");
+        cluster.runFor(CORRECTION_CYCLE);
+        market.openLots("FRONT", 500, "100");
+        cluster.runFor(Duration.ofMillis(skippedMs));
+        assertThat(market.exchange.getStatus(sendSmallOrder())).isEqualTo("accepted");
+        cluster.layout.listGroups(Role.LEDGER).forEach(shard -> partitionGroups(shard, backEngine));
+        market.exchange.sendOrder("L", "FRONT", Side.SELL, Effect.OPEN, 500, "80");
+        market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 500, "80");
+
+        cluster.runFor(CORRECTION_CYCLE.plusMillis(10));
+
+        assertThat(buyBack()).startsWith("rejected");
+        market.healChannels();
+        assertThat(market.exchange.getStatus(sendSmallOrder())).isEqualTo("accepted");
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "B222: an engine that can send neither to its peer nor to a shard keeps its old marks for over 2 s",
-            withExceptions = AssertionError.class)
     void engineThatOnlyHearsItsPeerAndTheShardsTakesNoOrderAtAMarkOfTwoSeconds() {
         // The engine's marks are current while the shards relay the trades.
         cluster.cutChannel(backEngine, leadEngine);
@@ -187,6 +203,23 @@ class StaleGatewayMarkTest {
         cluster.runFor(CORRECTION_CYCLE.plusMillis(10));
 
         assertThat(buyBack()).startsWith("rejected");
+    }
+
+    @Test
+    void shardRelaysTheTradesOfAStoppedEngineOnce() {
+        int tradeCount = 100;
+        for (int trade = 0; trade < tradeCount; trade++) {
+            market.openLots("FRONT", 1, "100");
+        }
+        cluster.isolateGroup(leadEngine);
+        cluster.runFor(Duration.ofSeconds(5));
+        int shardGroup = cluster.layout.getShardGroup(0);
+        long previousCount = cluster.getSentCount(shardGroup, backEngine);
+        cluster.restoreSecondReplicas();
+
+        cluster.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.getSentCount(shardGroup, backEngine) - previousCount).isLessThan(tradeCount);
     }
 
     @Test
@@ -256,6 +289,12 @@ class StaleGatewayMarkTest {
     private void partitionGroups(int first, int second) {
         cluster.cutChannel(first, second);
         cluster.cutChannel(second, first);
+    }
+
+    private long sendSmallOrder() {
+        long orderId = market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 1, "80");
+        cluster.runFor(Duration.ofMillis(50));
+        return orderId;
     }
 
     private String buyBack() {

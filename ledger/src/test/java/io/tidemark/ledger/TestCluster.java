@@ -143,6 +143,10 @@ final class TestCluster {
         return (Ledger) groups.get(layout.getShardGroup(shard));
     }
 
+    long getSentCount(int source, int target) {
+        return channels[source][target].sentCount;
+    }
+
     int getEntryCount(int group) {
         return entryCounts[group];
     }

@@ -92,7 +92,7 @@ public final class MarkCalculator {
         trade.setMatch(contract, closedDay, stamp, price, quantity, openInterest);
         boolean isLead = events.isLeadWith(contract, openInterest);
         trade.limitVersion = isLead ? terms.getLimitVersion(events.getProduct(contract)) : NOT_LEAD;
-        trade.impliedPrice = isLead ? 0 : computeLeadAverage(contract);
+        trade.impliedPrice = isLead ? 0 : computeAverageLessBasis(contract);
         if (!isLead) {
             basisEvidence.recordSamples(contract, price, NO_MARK);
         }
@@ -100,14 +100,38 @@ public final class MarkCalculator {
         events.recordTrade(trade);
     }
 
-    /** Adds a message of an engine's feed that is no anchor, unless it is a repetition. Returns its product. */
+    /** Adds a message of an engine's feed that is no anchor, unless it is a repetition. Returns its contract. */
     public int addTrade(DirectBuffer buffer, int offset) {
-        return events.getProduct(reader.addEvent(buffer, offset));
+        return reader.addEvent(buffer, offset);
     }
 
     /** Returns the stamp of the trade in a message for {@link #addTrade}, or 0 if it has none. */
     public long decodeTradeStamp(DirectBuffer buffer, int offset) {
         return reader.decodeTradeStamp(buffer, offset);
+    }
+
+    /**
+     * Returns how many lots of the product's lead would show the distance of {@code contract} as a basis. It is 0 unless the contract has half
+     * the lead's size, and its latest trade follows the lead's and has a distance that is neither noise nor its basis.
+     */
+    public long computeMissingSampleLots(int contract) {
+        int lead = events.getLead(contract);
+        TradeWindow window = events.getWindow(contract);
+        int latest = window.getTradeCount() - 1;
+        if (lead == contract
+                || !events.isLargerThan(contract, 2 * events.getOpenInterest(contract), lead)
+                || !events.isAfterAnchor(window, latest, contract)
+                || window.getLimitVersion(latest) != NOT_LEAD) {
+            return 0;
+        }
+        TradeWindow leadTrades = events.getWindow(lead);
+        Contract widest = terms.getWidestTerms(contract);
+        long distance = window.getPrice(latest) - window.getImpliedPrice(latest) - window.getBasis(latest);
+        return Math.abs(distance) > (widest.upperLimit() - widest.lowerLimit()) / NOISE_DIVISOR
+                        && !leadTrades.isAtOrAfter(
+                                leadTrades.getTradeCount() - 1, window.getClosedDay(latest), window.getStamp(latest))
+                ? events.getBaseLots(lead)
+                : 0;
     }
 
     /** Sets an operator's mark that happens now. {@code anchor} lacks its implied price. */
@@ -169,7 +193,8 @@ public final class MarkCalculator {
                 long move = leadAverage - terms.getWidestTerms(contract).roundToward(impliedPrice, price);
                 prices.addValue(carryPrice(price, move, defaultPrice), share);
             } else if (window.getLimitVersion(index) == NOT_LEAD) {
-                prices.addValue(carryPrice(price, leadAverage - window.getImpliedPrice(index), defaultPrice), share);
+                prices.addValue(
+                        carryPrice(price, defaultPrice - basis - window.getImpliedPrice(index), defaultPrice), share);
             } else {
                 prices.addValue(defaultPrice, share);
             }
@@ -210,6 +235,12 @@ public final class MarkCalculator {
         terms.readSnapshot(input, referenceData);
     }
 
+    /** Equals the lead average, except that it stops where its sum with the contract's basis reaches a limit. */
+    private long computeAverageLessBasis(int contract) {
+        long basis = events.getBasis(contract);
+        return basis == 0 ? computeLeadAverage(contract) : averageLeadTrades(contract, basis) - basis;
+    }
+
     private boolean hasTradeAfterAnchor(TradeWindow window, int contract) {
         return events.isAfterAnchor(window, window.getTradeCount() - 1, contract);
     }
@@ -248,19 +279,24 @@ public final class MarkCalculator {
             }
             leadPrice = events.getAnchor(lead).impliedPrice();
         }
-        long impliedPrice = convertToTick(contract, lead, leadPrice, anchor.price());
-        long priceWithBasis = convertToTick(contract, lead, leadPrice + events.getBasis(lead), anchor.price());
+        long leadBasis = events.getBasis(lead);
+        boolean hasBasis = events.getBasis(contract) != 0
+                || (leadBasis != 0
+                        && convertToTick(contract, lead, leadPrice + leadBasis, anchor.price(), /* hasBasis= */ true)
+                                == anchor.price());
+        long impliedPrice = convertToTick(contract, lead, leadPrice, anchor.price(), hasBasis);
+        long priceWithBasis = convertToTick(contract, lead, leadPrice + leadBasis, anchor.price(), hasBasis);
         return anchor.withImpliedPrice(
                 impliedPrice, selectMedian(impliedPrice, priceWithBasis, anchor.price()) - impliedPrice);
     }
 
-    /** For a contract with a basis, the result may lie beyond a limit. */
-    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice) {
+    /** For a contract that has or gets a basis, the result may lie beyond a limit. */
+    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice, boolean hasBasis) {
         Contract target = terms.getWidestTerms(contract);
         Contract source = terms.getWidestTerms(lead);
-        long price = events.getBasis(contract) == 0
-                ? convertPrice(target, source, leadPrice, anchorPrice)
-                : convertBeyondLimits(target, source, leadPrice);
+        long price = hasBasis
+                ? convertBeyondLimits(target, source, leadPrice)
+                : convertPrice(target, source, leadPrice, anchorPrice);
         return target.roundToward(price, anchorPrice);
     }
 
