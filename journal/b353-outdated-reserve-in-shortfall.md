@@ -10,6 +10,6 @@
 
 **Test.** `CloseFundingTest.reserveOfAnEarlierMarkCausesNoShortfall`.
 
-**Limits.** Only the gateway that gets the cap does so, as in [B325](b325-reached-loss-cancels-order-elsewhere.md).
+**Limits.** See [B325](b325-reached-loss-cancels-order-elsewhere.md) for other gateways, and [B362](b362-cap-precedes-marks.md) for a busy engine.
 
 **Cost.** One search for each of the member's accounts with a reserve, in each shortfall.

@@ -161,6 +161,11 @@
     <field name="member" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- Shard to gateway, while it confirms a shortfall: release what the member's close reserves do not need at the current marks. -->
+  <sbe:message name="ReserveReleaseRequest" id="411" sinceVersion="4">
+    <field name="member" id="1" type="int32"/>
+  </sbe:message>
+
   <!-- Shard to gateway: while suspended, the account takes no close. -->
   <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
     <field name="account" id="1" type="int32"/>

@@ -60,6 +60,7 @@ import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RemovalAckDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.ReserveGrantDecoder;
+import io.tidemark.protocol.wire.ReserveReleaseRequestDecoder;
 import io.tidemark.protocol.wire.RetractOrdersDecoder;
 import io.tidemark.protocol.wire.RevaluationRequestEncoder;
 import io.tidemark.protocol.wire.StepAckDecoder;
@@ -641,6 +642,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 ReduceFrozenDecoder target = wrapDecoder(new ReduceFrozenDecoder(), buffer, offset);
                 shortfalls.reduceFrozen(target.member(), target.maxFrozen(), holder.getEpoch());
             }
+            case ReserveReleaseRequestDecoder.TEMPLATE_ID ->
+                shortfalls.releaseOutdatedReserves(wrapDecoder(new ReserveReleaseRequestDecoder(), buffer, offset)
+                        .member());
             case CorrectionNoticeDecoder.TEMPLATE_ID -> {
                 CorrectionNoticeDecoder notice = wrapDecoder(new CorrectionNoticeDecoder(), buffer, offset);
                 counters.correctionDelayUs = wallTimeUs - notice.markWallTimeUs();

@@ -47,13 +47,7 @@ final class Shortfalls {
         if (member == null || member.frozen <= maxFrozen) {
             return;
         }
-        for (AccountState account : member.accounts) {
-            // The shortfall precedes the review that follows new marks.
-            if (account.closeReserve > 0) {
-                lifecycle.lowerUnfrozenLosses(account);
-                reserves.releaseExcess(account);
-            }
-        }
+        releaseOutdatedReserves(memberIndex);
         var shortfall = new ShortfallCancels(maxFrozen, epoch, orders.getNumberBound());
         if (!pacer.trySpend(member.orderCount, member.accounts.size())) {
             queued.put(memberIndex, shortfall);
@@ -66,6 +60,20 @@ final class Shortfalls {
                     .filter(shortfall::visitOrder)
                     .forEach(order -> lifecycle.requestRemoval(order, Reason.SHORTFALL));
         } while (endPass(shortfall));
+    }
+
+    /** A shortfall precedes the review that follows new marks. */
+    void releaseOutdatedReserves(int memberIndex) {
+        GatewayMember member = accounts.findMember(memberIndex);
+        if (member == null) {
+            return;
+        }
+        for (AccountState account : member.accounts) {
+            if (account.closeReserve > 0) {
+                lifecycle.lowerUnfrozenLosses(account);
+                reserves.releaseExcess(account);
+            }
+        }
     }
 
     boolean needsPass() {

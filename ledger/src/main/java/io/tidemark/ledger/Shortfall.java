@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.escrow.Pool;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
+import io.tidemark.protocol.wire.ReserveReleaseRequestEncoder;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -93,7 +94,10 @@ final class Shortfall {
 
     /** Returns whether the excess has lasted for the delay, and holds at the marks that the engines had committed at its end. */
     private boolean confirmExcess(Marks marks, Corrector corrector, FundsMonitor monitor) {
-        confirmationTimeNs = Math.min(confirmationTimeNs, shard.getNowNs() + CONFIRMATION_DELAY_NS);
+        if (confirmationTimeNs == StateMachine.NO_DEADLINE) {
+            confirmationTimeNs = shard.getNowNs() + CONFIRMATION_DELAY_NS;
+            requestReserveReleases();
+        }
         if (shard.getNowNs() < confirmationTimeNs) {
             return false;
         }
@@ -104,6 +108,21 @@ final class Shortfall {
             confirmationVersion = marks.getVersion();
         }
         return corrector.requireVersion(member, confirmationVersion);
+    }
+
+    /** An outdated close reserve must not cancel an order at another gateway. A cap resizes the reserves at its own. */
+    private void requestReserveReleases() {
+        Pool pool = shard.getFundsPool(member);
+        int[] gateways = IntStream.range(0, caps.length)
+                .filter(gateway -> pool.getOutstanding(gateway, leases.getLiveEpoch(gateway)) > 0)
+                .toArray();
+        for (int gateway : gateways) {
+            if (gateways.length > 1 && shard.outbox.isResponsive(gateway)) {
+                shard.writer.send(
+                        gateway,
+                        shard.writer.begin(new ReserveReleaseRequestEncoder()).member(member.index));
+            }
+        }
     }
 
     private void resetConfirmation() {
