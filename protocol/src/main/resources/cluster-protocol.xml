@@ -304,6 +304,14 @@
     <field name="member" id="2" type="int32"/>
   </sbe:message>
 
+  <!-- A ReduceFrozen for a loan from which fills have collected margin. The cap excludes that, and the gateway may lack some of the fills. -->
+  <sbe:message name="ReduceFrozenAfterFills" id="412" sinceVersion="4">
+    <field name="maxFrozen" id="1" type="int64"/>
+    <field name="member" id="2" type="int32"/>
+    <field name="epoch" id="3" type="int32"/>
+    <data name="collectedTotals" id="4" type="Bytes" description="Big-endian int64 by engine: the sum of frozenAmount over the fills of that epoch. Omitted engines have 0"/>
+  </sbe:message>
+
   <!-- Shard to every responsive gateway, behind the corrections that an operator's mark caused. For metrics. -->
   <sbe:message name="CorrectionNotice" id="142">
     <field name="markWallTimeUs" id="1" type="int64"/>

@@ -192,10 +192,13 @@ public final class Lender {
         }
     }
 
-    /** Records the freeze of a fill beyond its collected margin, which the holder releases once it has that fill. */
-    public void addUncollectedFreeze(Pool pool, int holder, int epoch, long amount) {
-        if (amount != 0) {
-            getOrAddLoan(pool, holder, epoch).reportedUncollectedTotal += amount;
+    /** Records what a fill on {@code engine} has collected of its freeze, and the rest, which the holder releases once it has that fill. */
+    public void addFilledFreeze(
+            Pool pool, int holder, int epoch, int engine, long collectedAmount, long uncollectedAmount) {
+        if (collectedAmount != 0 || uncollectedAmount != 0) {
+            Loan loan = getOrAddLoan(pool, holder, epoch);
+            loan.addCollectedFreeze(engine, collectedAmount);
+            loan.reportedUncollectedTotal += uncollectedAmount;
         }
     }
 

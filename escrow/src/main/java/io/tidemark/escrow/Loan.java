@@ -4,6 +4,7 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /** The ledger's record of one slice: what one epoch of one holder has of one resource. */
@@ -15,6 +16,8 @@ final class Loan {
 
     /** A holder that owes a return for this long is regarded as unreachable. */
     static final long RETURN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final long[] NO_TOTALS = {};
 
     final int holder;
     final int epoch;
@@ -54,6 +57,9 @@ final class Loan {
     long reportedUncollectedTotal;
     long releasedUncollectedTotal;
 
+    /** By engine, what its fills have collected from the freezes of a gateway. Omitted engines have 0. */
+    long[] collectedTotals = NO_TOTALS;
+
     /** The holder's {@link Slice#reportedEstimate}, until it has answered a sweep. */
     long estimateBound;
 
@@ -66,6 +72,13 @@ final class Loan {
     Loan(int holder, int epoch) {
         this.holder = holder;
         this.epoch = epoch;
+    }
+
+    void addCollectedFreeze(int engine, long amount) {
+        if (engine >= collectedTotals.length) {
+            collectedTotals = Arrays.copyOf(collectedTotals, engine + 1);
+        }
+        collectedTotals[engine] += amount;
     }
 
     /** Returns the estimate of the idle amount. */
@@ -150,6 +163,7 @@ final class Loan {
                 || reportedUncollectedTotal != 0
                 || releasedUncollectedTotal != 0
                 || estimateBound != 0
+                || collectedTotals.length > 0
                 || demand != 0;
         output.writeBoolean(hasProtocolState);
         if (hasProtocolState) {
@@ -166,6 +180,8 @@ final class Loan {
             output.writeLong(provisional);
             output.writeLong(demand);
             Snapshots.writeLongs(output, reportedUncollectedTotal, releasedUncollectedTotal, estimateBound);
+            output.writeShort(collectedTotals.length);
+            Snapshots.writeLongs(output, collectedTotals);
         }
     }
 
@@ -192,6 +208,8 @@ final class Loan {
                 loan.reportedUncollectedTotal = input.readLong();
                 loan.releasedUncollectedTotal = input.readLong();
                 loan.estimateBound = input.readLong();
+                loan.collectedTotals = new long[input.readUnsignedShort()];
+                Snapshots.readLongs(input, loan.collectedTotals);
             }
         }
         return loan;

@@ -126,6 +126,12 @@ public final class Pool {
         return loan == null ? 0 : Math.max(0, loan.reportedUncollectedTotal - loan.releasedUncollectedTotal);
     }
 
+    /** Returns by engine what fills have collected from a loan. Omitted engines have 0. */
+    public long[] getCollectedTotals(int holder, int epoch) {
+        Loan loan = findLoan(holder, epoch);
+        return loan == null ? new long[0] : loan.collectedTotals.clone();
+    }
+
     /** The amount that one epoch of one holder has outstanding. */
     public record LoanBalance(int holder, int epoch, long outstanding) {}
 

@@ -42,6 +42,7 @@ final class EngineExposures {
     void writeSnapshot(DataOutput output) throws IOException {
         for (GatewayMember member : accounts.getMembers()) {
             Snapshots.writeLongs(output, member.lastTradeIds);
+            Snapshots.writeLongs(output, member.collectedTotals);
         }
     }
 
@@ -50,6 +51,7 @@ final class EngineExposures {
         for (GatewayMember member : accounts.getMembers()) {
             if (Snapshots.getVersion(input) >= 4) {
                 Snapshots.readLongs(input, member.lastTradeIds);
+                Snapshots.readLongs(input, member.collectedTotals);
             } else {
                 // Fills may be in transit until the shard has a trade id of the engine.
                 Arrays.fill(member.lastTradeIds, 1);

@@ -54,6 +54,7 @@ import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReduceFrozenAfterFillsDecoder;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
@@ -207,7 +208,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         holder.setDeadlineExtender(claimId -> claimId < CloseReserves.FIRST_CLAIM_ID
                 ? parkedRequests.extendDeadline(accounts.getAccount(Math.toIntExact(claimId)))
                 : 0);
-        shortfalls = new Shortfalls(accounts, orders, lifecycle, reserves, pacer);
+        shortfalls = new Shortfalls(accounts, contracts, orders, lifecycle, reserves, pacer);
         massCancelConfirmations = new MassCancelConfirmations(layout, writer, (clientId, requestId) -> {
             if (clientId < 0) {
                 fixAcceptor.onMassCancelConfirmed(clientId, requestId);
@@ -642,6 +643,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 ReduceFrozenDecoder target = wrapDecoder(new ReduceFrozenDecoder(), buffer, offset);
                 shortfalls.reduceFrozen(target.member(), target.maxFrozen(), holder.getEpoch());
             }
+            case ReduceFrozenAfterFillsDecoder.TEMPLATE_ID ->
+                shortfalls.reduceFrozen(
+                        wrapDecoder(new ReduceFrozenAfterFillsDecoder(), buffer, offset), holder.getEpoch());
             case ReserveReleaseRequestDecoder.TEMPLATE_ID ->
                 shortfalls.releaseOutdatedReserves(wrapDecoder(new ReserveReleaseRequestDecoder(), buffer, offset)
                         .member());
@@ -657,6 +661,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private void onEpochFenced(EpochFencedDecoder fence) {
         if (fence.epoch() >= holder.getEpoch()) {
             leases.startEpoch();
+            shortfalls.startEpoch();
             holder.advanceEpoch(fence.epoch() + 1);
         }
     }

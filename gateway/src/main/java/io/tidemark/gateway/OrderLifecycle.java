@@ -244,12 +244,14 @@ final class OrderLifecycle {
         order.addFill(lots, fill.price());
         order.heldLots -= lots;
         addFrozen(order, account, -fill.frozenAmount());
+        int engine = contracts.getContract(order.contract).engine();
         if (FillAcks.isAwaited(fill)) {
+            account.member.collectedTotals[engine] += order.epoch == holder.getEpoch() ? fill.frozenAmount() : 0;
             holder.addUncollectedFreeze(account.member.getFundsSlice(), fill.uncollectedFreeze(), order.epoch);
         }
         boolean heldBothSides = account.holdsBothSides();
         positions.applyFill(order, lots);
-        account.member.lastTradeIds[contracts.getContract(order.contract).engine()] = fill.tradeId();
+        account.member.lastTradeIds[engine] = fill.tradeId();
         positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
         long unfrozenLossCents = computeIncurredLoss(order, fill);
         boolean hadUnfrozenLoss = updateUnfrozenLoss(order, account);

@@ -3,9 +3,13 @@ package io.tidemark.gateway;
 import io.tidemark.escrow.StepPacer;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReduceFrozenAfterFillsDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +21,7 @@ import java.util.TreeMap;
  */
 final class Shortfalls {
     private final AccountStates accounts;
+    private final Contracts contracts;
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
     private final CloseReserves reserves;
@@ -30,18 +35,45 @@ final class Shortfalls {
 
     Shortfalls(
             AccountStates accounts,
+            Contracts contracts,
             OrderTable orders,
             OrderLifecycle lifecycle,
             CloseReserves reserves,
             StepPacer pacer) {
         this.reserves = reserves;
         this.accounts = accounts;
+        this.contracts = contracts;
         this.orders = orders;
         this.lifecycle = lifecycle;
         this.pacer = pacer;
     }
 
+    void startEpoch() {
+        accounts.getMembers().forEach(member -> Arrays.fill(member.collectedTotals, 0));
+    }
+
+    void reduceFrozen(ReduceFrozenAfterFillsDecoder message, int epoch) {
+        GatewayMember member = accounts.findMember(message.member());
+        if (member == null || message.epoch() != epoch) {
+            reduceFrozen(message.member(), message.maxFrozen(), epoch);
+            return;
+        }
+        byte[] bytes = new byte[message.collectedTotalsLength()];
+        message.getCollectedTotals(bytes, 0, bytes.length);
+        LongBuffer shardTotals = ByteBuffer.wrap(bytes).asLongBuffer();
+        long[] missingCents = new long[member.collectedTotals.length];
+        for (int engine = 0; engine < shardTotals.limit(); engine++) {
+            missingCents[engine] = Math.max(0, shardTotals.get(engine) - member.collectedTotals[engine]);
+        }
+        reduceFrozen(message.member(), message.maxFrozen(), epoch, missingCents);
+    }
+
     void reduceFrozen(int memberIndex, long maxFrozen, int epoch) {
+        reduceFrozen(memberIndex, maxFrozen, epoch, /* missingCents= */ new long[0]);
+    }
+
+    /** @param missingCents by engine, what the fills that this gateway lacks have collected. Several passes disregard it, as fills arrive meanwhile */
+    private void reduceFrozen(int memberIndex, long maxFrozen, int epoch, long[] missingCents) {
         GatewayMember member = accounts.findMember(memberIndex);
         queued.remove(memberIndex);
         if (member == null || member.frozen <= maxFrozen) {
@@ -55,6 +87,10 @@ final class Shortfalls {
         }
         List<Order> candidates = orders.listOrders(member.accounts);
         candidates.sort(Comparator.comparingLong(shortfall::toRank).reversed());
+        if (Arrays.stream(missingCents).sum() > 0) {
+            long keptCents = sumKeptMissingCents(member, candidates, maxFrozen, epoch, missingCents);
+            shortfall = new ShortfallCancels(maxFrozen + keptCents, epoch, orders.getNumberBound());
+        }
         do {
             candidates.stream()
                     .filter(shortfall::visitOrder)
@@ -106,6 +142,38 @@ final class Shortfalls {
         for (Map<Integer, ShortfallCancels> shortfalls : List.of(running, queued)) {
             Snapshots.readEach(input, () -> shortfalls.put(input.readInt(), ShortfallCancels.readSnapshot(input)));
         }
+    }
+
+    /**
+     * Returns the part of {@code missingCents} that the orders which stay are certain to have. Any order on an engine may be the filled
+     * one, so the first cancels there count as freeing nothing.
+     *
+     * @param candidates in the order in which they are cancelled
+     */
+    private long sumKeptMissingCents(
+            GatewayMember member, List<Order> candidates, long maxFrozen, int epoch, long[] missingCents) {
+        long excessCents = reserves.sumReserves(member.index)
+                - maxFrozen
+                - Arrays.stream(missingCents).sum();
+        for (Order order : candidates) {
+            if (order.epoch == epoch) {
+                excessCents += order.frozen - (order.isBeingCancelled() ? assumeFilled(order, missingCents) : 0);
+            }
+        }
+        for (Order order : candidates) {
+            if (excessCents > 0 && order.epoch == epoch && !order.isBeingCancelled()) {
+                excessCents -= assumeFilled(order, missingCents);
+            }
+        }
+        return Arrays.stream(missingCents).sum();
+    }
+
+    /** Attributes as much of {@code missingCents} as possible to {@code order}, and returns what its cancel then frees. */
+    private long assumeFilled(Order order, long[] missingCents) {
+        int engine = contracts.getContract(order.contract).engine();
+        long filledCents = Math.min(order.frozen, missingCents[engine]);
+        missingCents[engine] -= filledCents;
+        return order.frozen - filledCents;
     }
 
     /** Returns whether another pass is needed. */

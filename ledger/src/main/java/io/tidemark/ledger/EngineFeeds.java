@@ -72,7 +72,13 @@ final class EngineFeeds {
             int gateway = referenceData.getAccountGateway(fill.account());
             shard.lender.settleFill(pool, gateway, fill.epoch(), fill.frozenAmount());
             if (fill.actingVersion() >= 4) {
-                shard.lender.addUncollectedFreeze(pool, gateway, fill.epoch(), fill.uncollectedFreeze());
+                shard.lender.addFilledFreeze(
+                        pool,
+                        gateway,
+                        fill.epoch(),
+                        shard.layout.getIndexInRole(engineGroup),
+                        fill.frozenAmount(),
+                        fill.uncollectedFreeze());
             }
             shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);

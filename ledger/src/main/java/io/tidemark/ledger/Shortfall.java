@@ -1,17 +1,21 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.ReduceFrozenAfterFillsEncoder;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
 import io.tidemark.protocol.wire.ReserveReleaseRequestEncoder;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * A member whose requirement plus outstanding credit exceeds its marked equity. The deficit makes the pool sweep every
@@ -147,14 +151,32 @@ final class Shortfall {
             if (cut > 0) {
                 remaining -= cut;
                 caps[gateway] = frozen[gateway] - cut;
-                shard.writer.send(
-                        gateway,
-                        shard.writer
-                                .begin(new ReduceFrozenEncoder())
-                                .maxFrozen(caps[gateway])
-                                .member(member.index));
+                sendCap(gateway);
                 shard.getCounter(LedgerCounter.SHORTFALL_REDUCTIONS_TOTAL).increment();
             }
         }
+    }
+
+    private void sendCap(int gateway) {
+        int epoch = leases.getLiveEpoch(gateway);
+        long[] collectedTotals = shard.getFundsPool(member).getCollectedTotals(gateway, epoch);
+        if (collectedTotals.length == 0) {
+            shard.writer.send(
+                    gateway,
+                    shard.writer
+                            .begin(new ReduceFrozenEncoder())
+                            .maxFrozen(caps[gateway])
+                            .member(member.index));
+            return;
+        }
+        ByteBuffer totals = ByteBuffer.allocate(collectedTotals.length * Long.BYTES);
+        totals.asLongBuffer().put(collectedTotals);
+        byte[] message = Messages.encode(
+                new ReduceFrozenAfterFillsEncoder(),
+                encoder -> encoder.maxFrozen(caps[gateway])
+                        .member(member.index)
+                        .epoch(epoch)
+                        .putCollectedTotals(totals.array(), 0, totals.capacity()));
+        shard.outbox.send(gateway, new UnsafeBuffer(message), 0, message.length);
     }
 }

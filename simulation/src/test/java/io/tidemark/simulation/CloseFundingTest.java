@@ -330,22 +330,51 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B323: a shortfall also cancels as much as the fills that its gateway lacks have collected",
-                withExceptions = AssertionError.class)
         void fillThatTheGatewayLacksEnlargesNoShortfall() {
             assertSucceeds(createOrder(0, X2, Side.BUY, Effect.OPEN, 30, "100"));
             var olderOrder = createBuy(0, 10, "100");
             var newerOrder = createBuy(0, 10, "100");
             assertSucceeds(olderOrder, newerOrder);
-            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
-            exchange.executeRequest(createCounterOrder(X2, Side.SELL, 30, "100"));
 
-            exchange.sendRequest(createMark("99.50"));
-            runForMs(500);
+            causeShortfallBehindMissingFill();
 
             assertThat(describeEvents(newerOrder)).containsExactly("accepted 10", "cancelled 10 shortfall");
             assertThat(describeEvents(olderOrder)).as("older order").containsExactly("accepted 10");
+        }
+
+        @Test
+        void cancelOfAnOrderWhoseFillTheGatewayLacksEndsNoShortfall() {
+            exchange.enableSnapshotChecks();
+            var olderOrder = createBuy(0, 10, "100");
+            var newerOrder = createBuy(0, 10, "100");
+            assertSucceeds(olderOrder, newerOrder, createOrder(0, X2, Side.BUY, Effect.OPEN, 30, "100"));
+
+            causeShortfallBehindMissingFill();
+
+            assertThat(describeEvents(newerOrder)).containsExactly("accepted 10", "cancelled 10 shortfall");
+            assertThat(describeEvents(olderOrder)).as("older order").containsExactly("accepted 10");
+        }
+
+        @Test
+        @ExpectedToFail(
+                value = "B323: a shortfall cancels further orders on the engine whose fill its gateway lacks",
+                withExceptions = AssertionError.class)
+        void fillThatTheGatewayLacksEnlargesNoShortfallOnItsOwnEngine() {
+            assertSucceeds(createOrder(0, X2, Side.BUY, Effect.OPEN, 30, "100"));
+            var olderOrder = createOrder(0, X2, Side.BUY, Effect.OPEN, 10, "100");
+            assertSucceeds(olderOrder, createOrder(0, X2, Side.BUY, Effect.OPEN, 10, "100"));
+
+            causeShortfallBehindMissingFill();
+            healFaults();
+
+            assertThat(describeEvents(olderOrder)).containsExactly("accepted 10");
+        }
+
+        private void causeShortfallBehindMissingFill() {
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            exchange.executeRequest(createCounterOrder(X2, Side.SELL, 30, "100"));
+            exchange.sendRequest(createMark("99.50"));
+            runForMs(500);
         }
 
         @Test
