@@ -25,4 +25,7 @@ withdrawal from the messages alone. The counts of acknowledged withdrawals are s
 
 **Rejected.** A resting order for the only withdrawing member. A shard that awaited frozen funds but no idle slice would then pass.
 
-**Test.** The scenario itself; no build runs it.
+**Test.** The scenario itself; no build runs it. Small runs of `one-shard` and `some-engines` met every target, and so did one of three `pause` runs of the size above.
+The other two ran at a load of 70 to 95 on 32 cores, and passed their audits, which check the recall. In both, the buyer's resting order neither filled nor was cancelled, so it was evidently not accepted
+before the fault. One had no fence. The other again had a withdrawal 6.7 s before the fence, probably because the withdrawer's order, which is sent with the buyer's, was not accepted either.
+Their logs were not kept. A further target now counts those acceptances, so such a run names its cause.

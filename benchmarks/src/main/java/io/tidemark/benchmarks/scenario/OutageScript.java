@@ -39,6 +39,7 @@ final class OutageScript {
     private final ReferenceData referenceData;
     private final GatewayOutage outage;
     private final List<Double> cutWithdrawalTimesMs = new ArrayList<>();
+    private long restingOrderCount;
     private long cutWithdrawalCount;
     private long connectedWithdrawalCount;
     private long lotsBeforeFence;
@@ -88,6 +89,8 @@ final class OutageScript {
         double sinceFenceMs = (row.timeUs() - outage.getLastUnfencedTimeUs()) / 1e3;
         if (row.member().equals(BUYER)) {
             addBuyerRow(row, sinceFenceMs);
+        } else if (row.type() == HistoryType.ACCEPTED && row.member().startsWith(WITHDRAWER_PREFIX)) {
+            restingOrderCount += sinceFenceMs < 0 ? 1 : 0;
         } else if (row.type() == HistoryType.WITHDRAWN) {
             int member = referenceData.requireMember(row.member());
             if (outage.isShardCut(member)) {
@@ -127,6 +130,10 @@ final class OutageScript {
     }
 
     private void addReclaimFigures(FigureTable table) {
+        table.addFigure(
+                "Orders of withdrawing members that were accepted before the fence",
+                restingOrderCount,
+                Target.equalTo(outage.countCutGroups(Role.LEDGER) + outage.countConnectedGroups(Role.LEDGER)));
         table.addFigure(
                 "Lots that the scripted member opened before the fence", lotsBeforeFence, Target.equalTo(RESTING_LOTS));
         table.addFigure("  after it, on all gateways", lotsAfterFence, Target.equalTo(EQUITY_LOTS - FILLED_LOTS));
