@@ -30,3 +30,6 @@ A contract that is listed or marked between a roll and the new lead's first trad
 
 **Limit.** If the previous lead trades fewer than 20 lots between two prices of the next month, the trades are the same as those of a move that starts in the next month, and count as one.
 A sample uses the single trades next to it, so one lot of the new lead at the previous lead's price can hide the basis. That is open, and `oneLotOfTheNewLeadErasesNoBasis` is expected to fail.
+
+**A fix of that limit that failed.** Only trades of 20 lots recorded samples, and the price after a sample was that of the 20th lot. That passed the test. But a month that trades in single lots then recorded nothing
+before its window had moved on: a roll with 150 single lots at 108 took all marks from 100 to 108, which is right today. It was reverted. A correct version has to keep pending samples until 20 later lots have traded, which was not written.

@@ -12,3 +12,6 @@
 
 **Open.** If only the last of all marks shows a distance, it is no basis. Those are the same events as an earlier mark of the lead and a move that starts in the next month, which `MarkPropertyTest` requires the other months to follow.
 `markOfTheLeadAndThenOfTheNextMonthShowsABasis` is expected to fail. A `--whole-product` mark afterwards shows the basis.
+
+**A fix that failed.** The distance of a marked month became its basis if the previous lead was marked too and had not traded since. That passed the test. But with the lead marked at 100, and a fall to 92 that is first marked
+and then traded in the next month, the other months stayed at 100 instead of 92. It was reverted. The two histories have the same events, so no rule can give both their marks, and ignoring a fall pays out money.

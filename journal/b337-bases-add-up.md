@@ -15,3 +15,6 @@ A first test with a random walk of 600 trades passed without the fix too, and wa
 
 **Open.** Larger steps still add up, because they look like real changes of the distance. With prices drawn from 99 to 101 and limits of 80 and 120, the idle month reached 96 in one of three seeds.
 `idleMonthFollowsLargeStepsAtWhichTwoMonthsTakeTheLeadInTurn` is expected to fail.
+
+**A fix that failed.** Without the threshold, a returning lead's basis never grew toward the sign of the previous lead's. That passed the test, but `rollBackKeepsALargeChangeOfTheDistance` failed: a real change of the distance moved the idle month.
+It was reverted. A step between the two months' trades and a change of their distance are the same trades, so any threshold only chooses which of the two is wrong.

@@ -10,3 +10,8 @@
 A `--whole-product` mark, or a mark of the lead too, shows that the whole product has moved.
 
 **Test.** `MarkStabilityTest.markThatAnticipatesAMoveOfALeadWithABasisCountsOnce` is expected to fail.
+
+**A fix that failed.** A marked month shared the lead's basis only if the lead was marked too and had not traded since. That passed this test and B331's.
+But an operator who marks only a thin month that has converged then had B331 again: the lead fell from 93 to 86, and the month stayed at 93. It was reverted.
+
+**No rule can fix both.** That history has exactly this test's trades and mark, and needs 86 where this one needs 93. Only the operator's intent differs, and `--whole-product` is how a command states it.
