@@ -23,6 +23,9 @@ public final class EngineCancels {
     /** The time from an engine's response to the arrival of a cancel that may be abandoned. */
     private static final Duration INITIAL_VALIDITY = Duration.ofMillis(250);
 
+    /** The earlier cancels may be waiting for an engine that is lost. */
+    private static final Duration MAX_LIMITER_WAIT = Duration.ofSeconds(5);
+
     private static final Executor POLL_DELAY =
             CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS, Runnable::run);
 
@@ -45,12 +48,20 @@ public final class EngineCancels {
      * sequence starts again. So no cancel applies after it has waited in a queue or a socket for the end of a fault.
      */
     public static CompletableFuture<CancelAllResult> cancelAllUnlessAbandoned(
-            AdminCaller caller, String member, @Nullable String account, Runnable abandonmentCheck) {
+            AdminCaller caller,
+            CallLimiter limiter,
+            String member,
+            @Nullable String account,
+            Runnable abandonmentCheck) {
+        // The polls for acknowledgements wait behind the cancels of the other requests.
         return cancelAtEachEngine(
-                caller,
+                limiter.wrapCaller(caller, MAX_LIMITER_WAIT),
                 member,
                 account,
-                engine -> cancelWithDeadline(caller, engine, member, account, abandonmentCheck, INITIAL_VALIDITY));
+                engine -> limiter.runSequence(
+                        engine,
+                        MAX_LIMITER_WAIT,
+                        () -> cancelWithDeadline(caller, engine, member, account, abandonmentCheck, INITIAL_VALIDITY)));
     }
 
     /** Doubles {@code validity} after each refusal, so that the cancel also passes a slow link or node. */

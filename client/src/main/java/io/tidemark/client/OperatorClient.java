@@ -23,6 +23,7 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
 
     private final DirectoryCache directory;
     private final ClientAgent agent;
+    private final CallLimiter cancelLimiter = new CallLimiter();
 
     private OperatorClient(ClientConfig config) throws IOException {
         directory = new DirectoryCache(config, /* omitsAccounts= */ true);
@@ -75,6 +76,11 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
     @Override
     public GroupLayout getLayout() {
         return agent.getLayout();
+    }
+
+    /** Returns the limiter for {@link EngineCancels#cancelAllUnlessAbandoned}, which all callers of this client must share. */
+    public CallLimiter getCancelLimiter() {
+        return cancelLimiter;
     }
 
     /** Returns the addresses, contracts and members, as last loaded. It lists no accounts. */

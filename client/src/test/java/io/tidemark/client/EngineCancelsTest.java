@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.GroupLayout;
@@ -7,9 +8,12 @@ import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.LeaderTime;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EngineCancelsTest implements AdminCaller {
@@ -38,7 +42,7 @@ class EngineCancelsTest implements AdminCaller {
 
     @Test
     void engineThatReturnsAfterTheAbandonmentGetsNoCancel() {
-        var result = EngineCancels.cancelAllUnlessAbandoned(this, "M", null, () -> {
+        var result = EngineCancels.cancelAllUnlessAbandoned(this, new CallLimiter(), "M", null, () -> {
             if (isAbandoned) {
                 throw new IllegalStateException("abandoned");
             }
@@ -49,5 +53,49 @@ class EngineCancelsTest implements AdminCaller {
 
         assertThat(cancellingEngines).containsExactly(REACHABLE_ENGINE);
         assertThat(result).isCompletedExceptionally();
+    }
+
+    @Test
+    void concurrentCancelsDoNotExpireBehindEachOthersQueries() {
+        var engine = new SerialEngine();
+        var limiter = new CallLimiter();
+        var results = IntStream.range(0, 240)
+                .mapToObj(index -> EngineCancels.cancelAllUnlessAbandoned(engine, limiter, "M", "A" + index, () -> {}))
+                .toList();
+
+        while (!engine.calls.isEmpty()) {
+            engine.calls.remove().run();
+        }
+
+        assertThat(results).allMatch(CompletableFuture::isDone);
+        assertThat(engine.expiredCount).isZero();
+    }
+
+    /** Serves one call in 5 ms, as a node does for a member. */
+    private static final class SerialEngine implements AdminCaller {
+        final Queue<Runnable> calls = new ArrayDeque<>();
+        LeaderTime time = TIME;
+        int expiredCount;
+
+        @Override
+        public GroupLayout getLayout() {
+            return new GroupLayout(1, 1, 1);
+        }
+
+        @Override
+        @SuppressWarnings("unchecked") // Each branch gives the result type of its request.
+        public <R> CompletableFuture<R> call(int group, AdminRequest<R> request, Duration timeout) {
+            var result = new CompletableFuture<Object>();
+            calls.add(() -> {
+                time = time.addDuration(Duration.ofMillis(5));
+                if (request instanceof CancelRequest.CancelAll cancel) {
+                    expiredCount += requireNonNull(cancel.deadline()).isExpiredAt(time) ? 1 : 0;
+                    result.complete(List.of());
+                } else {
+                    result.complete(time);
+                }
+            });
+            return (CompletableFuture<R>) result;
+        }
     }
 }

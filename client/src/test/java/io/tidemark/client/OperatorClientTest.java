@@ -78,7 +78,7 @@ class OperatorClientTest {
     @ValueSource(booleans = {false, true})
     void cancelAllThatTheNextLeaderRefusesIsRenewedUnlessAbandoned(boolean abandons) throws Exception {
         var isAbandoned = new AtomicBoolean();
-        var result = EngineCancels.cancelAllUnlessAbandoned(client, "M1", null, () -> {
+        var result = EngineCancels.cancelAllUnlessAbandoned(client, new CallLimiter(), "M1", null, () -> {
             if (isAbandoned.get()) {
                 throw new IllegalStateException("abandoned");
             }

@@ -83,8 +83,8 @@ public final class RiskDesk extends MemberQueries {
     /** See {@link EngineCancels#cancelAllUnlessAbandoned}. {@code abandonmentCheck} runs on other threads. */
     public CancelAllResult cancelAllOrdersUnlessAbandoned(
             String member, @Nullable String account, Runnable abandonmentCheck) throws IOException {
-        return GroupCalls.awaitResult(
-                EngineCancels.cancelAllUnlessAbandoned(client, member, account, abandonmentCheck));
+        return GroupCalls.awaitResult(EngineCancels.cancelAllUnlessAbandoned(
+                client, client.getCancelLimiter(), member, account, abandonmentCheck));
     }
 
     public Change getChange(String key) throws IOException {
