@@ -11,6 +11,8 @@ Doing so for every claim would revalue a market maker at each miss.
 
 **Test.** `LateMarginTermsTest.markThatThePassHasNotReachedCancelsNoFundedClose`. **Script.** The tester's `late_pass_cancels_funded_close` passes.
 
-**Limits.** A shard that has not received those trades yet, as behind a broken link to the engine, still denies the claim. `tradeThatABrokenLinkDelaysCancelsNoFundedClose` shows that, and is expected to fail.
+**The first fix was incomplete.** A shard that had not received those trades yet, as behind a broken link to the engine, still denied the claim. It now also probes the engines of the member's products
+if it cannot grant the claim, and waits for them for up to 430 ms (`DenialDeferrals`). The test is `tradeThatABrokenLinkDelaysCancelsNoFundedClose`.
 
 **Cost.** One message for each reserve's claim that misses its slice, and one revaluation of that member if the marks have changed.
+An unfunded close is cancelled one round trip to those engines later, or up to 430 ms later if one is silent, which is within the promised 1 s. The member's other denials wait as long.

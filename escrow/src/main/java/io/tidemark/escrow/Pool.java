@@ -151,6 +151,11 @@ public final class Pool {
         return loans.stream().allMatch(loan -> loan.getRecoverable() == 0);
     }
 
+    /** Returns whether a holder waits for a claim that no grant has covered. */
+    public boolean hasBlockedRequest() {
+        return requests.stream().anyMatch(WaitingRequest::isBlocked);
+    }
+
     /** Returns whether every holder has answered the latest {@link Lender#startRecall} or has been reclaimed. */
     public boolean isRecallComplete() {
         return loans.stream().allMatch(loan -> loan.awaitedNumber == 0);

@@ -110,6 +110,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FundsMonitor monitor;
     private final PositionLimits limits;
     private final EngineFeeds feeds;
+    private final DenialDeferrals deferrals;
     private final ChangeLog changeLog;
     private final Transfers transfers;
     private final Settlement settlement;
@@ -139,6 +140,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);
         feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, monitor, limits);
+        deferrals = new DenialDeferrals(shard, marks, members, corrector, monitor, feeds.getGatewayPositions());
         changeLog = new ChangeLog(shard);
         settlement = new Settlement(shard, marks, members, corrector, monitor);
         deficits = new Deficits(shard, members, settlement);
@@ -322,10 +324,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 feeds.getGatewayPositions()
                         .onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));
             case RevaluationRequestDecoder.TEMPLATE_ID ->
-                members.getMember(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)
-                                        .member())
-                                .denialVersion =
-                        marks.getVersion();
+                deferrals.onRevaluationRequest(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)
+                        .member());
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
@@ -372,6 +372,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         transfers.advanceWithdrawals();
         monitor.reviewMembers(feeds.getGatewayPositions());
         shard.lender.endEntry();
+        deferrals.reviewFeeds();
         feeds.getGatewayPositions().reviewSuspensions();
         corrector.sendNotice();
         receiver.completeChanges();
@@ -382,20 +383,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private void onRevalued(LedgerMember member) {
         monitor.onFiguresChanged(member);
         feeds.getGatewayPositions().onRevalued(member);
-        if (corrector.hasCurrentTerms(member)) {
-            shard.lender.deferDenials(shard.getFundsPool(member), feeds.getGatewayPositions()::hasNewerTerms);
-        }
+        deferrals.tryEndDeferral(member);
     }
 
     /** A claim may need the margin that a change frees, so it is not denied until the member's figures have that change. */
     private void onCreditRequest(int holder, CreditRequestDecoder request) {
         if (request.smallestClaim() > 0 && ResourceIds.isFunds(request.resource())) {
-            LedgerMember member = members.getMember(ResourceIds.getOwner(request.resource()));
-            if (!corrector.requireCurrentTerms(member)) {
-                shard.lender.deferDenials(shard.getFundsPool(member), anyHolder -> true);
-            } else if (feeds.getGatewayPositions().hasNewerTerms(holder)) {
-                shard.lender.deferDenials(shard.getFundsPool(member), feeds.getGatewayPositions()::hasNewerTerms);
-            }
+            deferrals.onClaim(members.getMember(ResourceIds.getOwner(request.resource())), holder);
         }
     }
 
@@ -405,6 +399,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 Math.min(leases.getNextDeadlineNs(), authority.getNextDeadlineNs()),
                 Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
         timerNs = Math.min(timerNs, feeds.getGatewayPositions().getNextDeadlineNs());
+        timerNs = Math.min(timerNs, deferrals.getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 
@@ -420,6 +415,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         stepPermits.writeSnapshot(output);
         monitor.writeSnapshot(output);
         feeds.writeSnapshot(output);
+        deferrals.writeSnapshot(output);
         changeLog.writeSnapshot(output);
         transfers.writeSnapshot(output);
         settlement.writeSnapshot(output);
@@ -444,6 +440,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         stepPermits.readSnapshot(input);
         monitor.readSnapshot(input);
         feeds.readSnapshot(input);
+        deferrals.readSnapshot(input);
         changeLog.readSnapshot(input);
         transfers.readSnapshot(input);
         settlement.readSnapshot(input);

@@ -12,7 +12,6 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A gateway has a lower margin rate or mark before the shard has applied it to the member of account 0. Only the margin that this
@@ -111,9 +110,6 @@ class LateMarginTermsTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B322: a shard that lacks the latest trades denies a reserve that they fund",
-                withExceptions = AssertionError.class)
         void tradeThatABrokenLinkDelaysCancelsNoFundedClose() {
             assertCloseSurvivesTrades(/* blocksLink= */ true);
         }
