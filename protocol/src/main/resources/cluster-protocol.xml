@@ -166,6 +166,9 @@
     <field name="member" id="1" type="int32"/>
   </sbe:message>
 
+  <!-- Shard to engine, while it confirms a shortfall: the gateways need the latest marks before they get a cap. -->
+  <sbe:message name="MarkPublicationRequest" id="413" sinceVersion="4"/>
+
   <!-- Shard to gateway: while suspended, the account takes no close. -->
   <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
     <field name="account" id="1" type="int32"/>

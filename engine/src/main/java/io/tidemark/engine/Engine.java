@@ -51,6 +51,7 @@ import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkProbeDecoder;
+import io.tidemark.protocol.wire.MarkPublicationRequestDecoder;
 import io.tidemark.protocol.wire.MarkSyncDecoder;
 import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
@@ -365,6 +366,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case MarkProbeDecoder.TEMPLATE_ID -> marks.onMarkProbe(sourceGroup, buffer, offset);
             case MarkSyncDecoder.TEMPLATE_ID -> marks.onMarkSync(sourceGroup, buffer, offset);
             case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
+            case MarkPublicationRequestDecoder.TEMPLATE_ID -> marks.advancePublication(nowNs);
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
             default -> onChangeMessage(sourceGroup, buffer, offset);

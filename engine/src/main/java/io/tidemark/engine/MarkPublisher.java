@@ -41,6 +41,9 @@ final class MarkPublisher {
     /** Leaves time for two commits within the 250 ms in which a mark must reach the gateways. */
     private static final long PUBLICATION_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Ends within the 50 ms in which a shard confirms a shortfall, and limits the rate of requested publications. */
+    private static final long REQUESTED_PUBLICATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
     /**
      * Until a trade is in the feed, its fills are a loss to one side. It is therefore sent at once if it is this fraction
      * of the lot margin away from the published mark, or large enough to set another mark by itself.
@@ -325,6 +328,10 @@ final class MarkPublisher {
 
     void onProbe(int shardGroup) {
         feed.updateGroup(shardGroup, /* isProbeResponse= */ true);
+    }
+
+    void advancePublication(long nowNs) {
+        nextPublicationNs = Math.min(nextPublicationNs, nowNs + REQUESTED_PUBLICATION_DELAY_NS);
     }
 
     void onMarkProbe(int gateway, DirectBuffer buffer, int offset) {

@@ -7,6 +7,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
+import io.tidemark.protocol.wire.MarkPublicationRequestEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -126,6 +127,14 @@ final class FundsMonitor {
             areCurrent &= feeds.isStale(engine) || feeds.requireCurrent(engine, timeNs);
         }
         return areCurrent;
+    }
+
+    /** Has the gateways get the marks that resize the member's close reserves. An engine may have sent a large move only to the shards. */
+    void requestMarkPublication(LedgerMember member) {
+        selectHeldEngines(member).stream()
+                .map(shard.layout::getEngineGroup)
+                .filter(shard.outbox::isResponsive)
+                .forEach(group -> shard.writer.send(group, shard.writer.begin(new MarkPublicationRequestEncoder())));
     }
 
     void reviewMembers(GatewayPositions gatewayPositions) {

@@ -26,6 +26,11 @@ class ShortfallMarksTest extends ScriptedTest {
     }
 
     @Test
+    void capDoesNotPrecedeTheMarksThatLowerTheReserve() {
+        assertOrdersSurviveFall(/* orderAccount= */ 0, /* isEngineBusy= */ true);
+    }
+
+    @Test
     void reserveOfEarlierMarksCancelsNoOrderAtAnotherGateway() {
         assertOrdersSurviveFall(/* orderAccount= */ 1, /* isEngineBusy= */ false);
     }
