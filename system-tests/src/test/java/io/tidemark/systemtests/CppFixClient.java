@@ -44,6 +44,15 @@ final class CppFixClient implements AutoCloseable {
                     .get(member);
             return new CppFixClient(program.toString(), settingsFile.toString(), "554=" + token + "|" + logonFields);
         }
+
+        /** QuickFIX stores a message's sequence number only after it has passed the message to the application. */
+        void awaitStoredSeqNum(String message) throws Exception {
+            long seqNum = Long.parseLong(message.replaceFirst(".*\\|34=([0-9]+)\\|.*", "$1"));
+            Path file = storeDirectory.resolve("FIX.4.4-CPP-TIDEMARK.seqnums");
+            TestCluster.waitUntil(
+                    "QuickFIX has stored sequence number " + seqNum,
+                    () -> Long.parseLong(Files.readString(file).replaceFirst(".* : ", "")) > seqNum);
+        }
     }
 
     private CppFixClient(String... command) throws IOException {

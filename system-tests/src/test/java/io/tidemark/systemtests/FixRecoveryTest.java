@@ -49,7 +49,7 @@ class FixRecoveryTest {
     void refusedLogonsLoseNoFill() throws Exception {
         var session = new CppFixClient.Session(program, cluster, "REFUSED", storeDirectory);
         try (CppFixClient halfOpen = session.startClient("").awaitLogon()) {
-            enterOrder(halfOpen, "REFUSED");
+            session.awaitStoredSeqNum(enterOrder(halfOpen, "REFUSED"));
             Signals.sendSignal("STOP", List.of(halfOpen.getProcess()));
             sellLots("REFUSED", 5);
             try (CppFixClient ignored = session.startClient("554=wrong")) {
@@ -145,9 +145,9 @@ class FixRecoveryTest {
         }
     }
 
-    private static void enterOrder(CppFixClient client, String name) throws Exception {
+    private static String enterOrder(CppFixClient client, String name) throws Exception {
         client.sendMessage("35=D|11=a|1=%s|55=%s|54=1|40=2|38=9|44=100".formatted(name, name));
-        client.expectMessage("150=0");
+        return client.expectMessage("150=0");
     }
 
     private static void sellLots(String contract, int lotCount) throws Exception {

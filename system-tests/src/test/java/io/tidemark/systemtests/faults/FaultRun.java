@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link FaultyCluster} under {@link RandomTrading}, and the checks that follow each fault. */
 final class FaultRun implements AutoCloseable {
+    /** The bound of docs/gateway.md, from a mark's arrival at a gateway. */
+    private static final long RESERVE_RESIZE_TIME_MS = 1_000;
+
     final FaultyCluster cluster;
     final RecordingClient client;
     final Depositor depositor;
@@ -139,6 +142,14 @@ final class FaultRun implements AutoCloseable {
                 return figures;
             }
         }
+    }
+
+    /** Like {@link #awaitIdleFigures}, once the gateways have also resized the close reserves for the last marks. */
+    String awaitResizedFigures() throws Exception {
+        awaitIdleFigures();
+        Thread.sleep(RESERVE_RESIZE_TIME_MS);
+        // This repeats the same marks, and so changes no reserve.
+        return awaitIdleFigures();
     }
 
     /** Checks the whole history so far with the verifier, the audit and the archive, and then that no credit has vanished. */

@@ -308,7 +308,7 @@ class FaultTest {
     @EnabledIf("canAffordManyRestarts")
     void backupRestoresEveryOrderAndBalance() throws Exception {
         List<ReplicaDefinition> nodes = run.cluster.listNodes();
-        String figures = run.awaitIdleFigures();
+        String figures = run.awaitResizedFigures();
         run.saveDisks(nodes);
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
             assertThat(operator.depositFunds(TightExchange.FLOODER, 1, BigDecimal.ONE)
