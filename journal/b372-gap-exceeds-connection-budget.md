@@ -6,8 +6,8 @@
 
 **Cause.** A gap is indivisible, and all of it was charged to the connection, which can hold at most three quarters of a budget of 24 MiB.
 
-**Fix.** Such a chunk is not charged. Each user can hold only one at a time, and it was already allocated when it was charged.
+**Fix.** One such chunk of each gateway at a time is not charged. One for each user was [too many](b451-uncharged-gaps-exhaust-heap.md).
 
 **Test.** `EventStreamTest.oversizeChunkIsNotChargedToItsConnection` failed before. The script passes.
 
-**Cost.** The budget does not cover these chunks. Each takes about 22 bytes for each position that its user may read, until it is sent.
+**Cost.** The budget does not cover that chunk. It takes about 22 bytes for each position that its user may read, until it is sent.

@@ -54,6 +54,9 @@ public final class EventStream {
      */
     private final Map<Principal, Subscription> oversizeHolders = new HashMap<>();
 
+    /** The one holder whose chunk is not charged to its connection, so that a gap beyond any connection's budget can be delivered. */
+    private @Nullable Subscription unchargedHolder;
+
     private final List<Subscription> subscriptions = new ArrayList<>();
     private int reservedChunkBytes;
     private int archiveReaderCount;
@@ -150,11 +153,9 @@ public final class EventStream {
             return position >= endPosition && chunkFrames.isEmpty();
         }
 
-        /** Returns the length of the saved or regenerated frames that wait for the client. An oversize chunk does not count: it may exceed any
-         * connection's budget, and each user has at most one.
-         */
+        /** Returns the length of the saved or regenerated frames that wait for the client, or 0 for {@link #unchargedHolder}. */
         public long getQueuedByteCount() {
-            return queuedByteCount > 0 && oversizeHolders.get(user) == this ? 0 : queuedByteCount;
+            return unchargedHolder == this ? 0 : queuedByteCount;
         }
 
         /** Returns whether the next event has left the ring, so that {@link #poll} would read the archive. */
@@ -266,6 +267,9 @@ public final class EventStream {
                 releaseChunk();
             } else if (chunk.nextPosition() > position) {
                 needsOversizeChunk = false;
+                if (unchargedHolder == null && oversizeHolders.get(user) == this) {
+                    unchargedHolder = this;
+                }
                 chunkFrames.addAll(chunk.frames());
                 queuedByteCount += chunk.countBytes();
                 position = chunk.nextPosition();
@@ -295,6 +299,7 @@ public final class EventStream {
         private void releaseChunk() {
             reserveChunkBytes(0);
             oversizeHolders.remove(user, this);
+            unchargedHolder = unchargedHolder == this ? null : unchargedHolder;
         }
 
         private void reserveChunkBytes(int byteCount) {

@@ -99,6 +99,23 @@ class EventStreamTest {
         assertThat(client.events.getQueuedByteCount()).isZero();
     }
 
+    @Test
+    void onlyOneOversizeChunkAtATimeIsUncharged() {
+        ring.continueAt(RING_POSITION);
+        Client first = new Client("ALPHA");
+        Client second = new Client("BETA");
+        pollClients(3);
+        assertThat(second.events.getQueuedByteCount()).isEqualTo((STATE_FRAME_COUNT - 1L) * FRAME.length);
+
+        first.events.close();
+        clients.remove(first);
+        Client third = new Client("GAMMA");
+        pollClients(3);
+
+        assertThat(third.frameCount).isEqualTo(1);
+        assertThat(third.events.getQueuedByteCount()).isZero();
+    }
+
     private void pollClients(int roundCount) {
         for (int round = 0; round < roundCount; round++) {
             nowNs += MILLISECONDS.toNanos(50);
