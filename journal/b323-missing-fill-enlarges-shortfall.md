@@ -9,7 +9,7 @@
 **Why the simple fix is unsafe.** We rejected on paper adding that margin to the cap. The gateway does not know which order has filled. If that is its newest, it would cancel only that order, which frees nothing,
 and the unfunded orders would go on trading. Never accepting wrongly wins.
 
-**Fix.** Both sides add up what the fills of each engine have collected from the loan, and the cap comes with the shard's sums. The gateway takes the difference off its frozen amount, and counts its first
+**Fix.** Both sides add up what the filled lots of each engine had frozen ([B480](b480-uncollected-freeze-ends-shortfall.md)), and the cap comes with the shard's sums. The gateway takes the difference off its frozen amount, and counts its first
 cancels on such an engine as freeing nothing. So it cancels enough whichever order has filled.
 
 **Tests.** `CloseFundingTest.fillThatTheGatewayLacksEnlargesNoShortfall`, and `cancelOfAnOrderWhoseFillTheGatewayLacksEndsNoShortfall` against the unsafe fix.

@@ -307,12 +307,12 @@
     <field name="member" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- A ReduceFrozen for a loan from which fills have collected margin. The cap excludes that, and the gateway may lack some of the fills. -->
+  <!-- A ReduceFrozen for a loan that has had fills. The cap excludes their freeze, and the gateway may lack some of the fills. -->
   <sbe:message name="ReduceFrozenAfterFills" id="412" sinceVersion="4">
     <field name="maxFrozen" id="1" type="int64"/>
     <field name="member" id="2" type="int32"/>
     <field name="epoch" id="3" type="int32"/>
-    <data name="collectedTotals" id="4" type="Bytes" description="Big-endian int64 by engine: the sum of frozenAmount over the fills of that epoch. Omitted engines have 0"/>
+    <data name="freezeTotals" id="4" type="Bytes" description="Big-endian int64 by engine: the sum of frozenAmount and uncollectedFreeze over the fills of that epoch. Omitted engines have 0"/>
   </sbe:message>
 
   <!-- Shard to every responsive gateway, behind the corrections that an operator's mark caused. For metrics. -->

@@ -197,7 +197,7 @@ public final class Lender {
             Pool pool, int holder, int epoch, int engine, long collectedAmount, long uncollectedAmount) {
         if (collectedAmount != 0 || uncollectedAmount != 0) {
             Loan loan = getOrAddLoan(pool, holder, epoch);
-            loan.addCollectedFreeze(engine, collectedAmount);
+            loan.addFilledFreeze(engine, collectedAmount + uncollectedAmount);
             loan.reportedUncollectedTotal += uncollectedAmount;
         }
     }

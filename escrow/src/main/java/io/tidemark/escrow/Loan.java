@@ -57,8 +57,8 @@ final class Loan {
     long reportedUncollectedTotal;
     long releasedUncollectedTotal;
 
-    /** By engine, what its fills have collected from the freezes of a gateway. Omitted engines have 0. */
-    long[] collectedTotals = NO_TOTALS;
+    /** By engine, what a gateway had frozen for the filled lots. Omitted engines have 0. */
+    long[] freezeTotals = NO_TOTALS;
 
     /** The holder's {@link Slice#reportedEstimate}, until it has answered a sweep. */
     long estimateBound;
@@ -74,11 +74,11 @@ final class Loan {
         this.epoch = epoch;
     }
 
-    void addCollectedFreeze(int engine, long amount) {
-        if (engine >= collectedTotals.length) {
-            collectedTotals = Arrays.copyOf(collectedTotals, engine + 1);
+    void addFilledFreeze(int engine, long amount) {
+        if (engine >= freezeTotals.length) {
+            freezeTotals = Arrays.copyOf(freezeTotals, engine + 1);
         }
-        collectedTotals[engine] += amount;
+        freezeTotals[engine] += amount;
     }
 
     /** Returns the estimate of the idle amount. */
@@ -163,7 +163,7 @@ final class Loan {
                 || reportedUncollectedTotal != 0
                 || releasedUncollectedTotal != 0
                 || estimateBound != 0
-                || collectedTotals.length > 0
+                || freezeTotals.length > 0
                 || demand != 0;
         output.writeBoolean(hasProtocolState);
         if (hasProtocolState) {
@@ -180,8 +180,8 @@ final class Loan {
             output.writeLong(provisional);
             output.writeLong(demand);
             Snapshots.writeLongs(output, reportedUncollectedTotal, releasedUncollectedTotal, estimateBound);
-            output.writeShort(collectedTotals.length);
-            Snapshots.writeLongs(output, collectedTotals);
+            output.writeShort(freezeTotals.length);
+            Snapshots.writeLongs(output, freezeTotals);
         }
     }
 
@@ -208,8 +208,8 @@ final class Loan {
                 loan.reportedUncollectedTotal = input.readLong();
                 loan.releasedUncollectedTotal = input.readLong();
                 loan.estimateBound = input.readLong();
-                loan.collectedTotals = new long[input.readUnsignedShort()];
-                Snapshots.readLongs(input, loan.collectedTotals);
+                loan.freezeTotals = new long[input.readUnsignedShort()];
+                Snapshots.readLongs(input, loan.freezeTotals);
             }
         }
         return loan;

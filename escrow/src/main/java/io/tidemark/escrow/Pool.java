@@ -126,10 +126,10 @@ public final class Pool {
         return loan == null ? 0 : Math.max(0, loan.reportedUncollectedTotal - loan.releasedUncollectedTotal);
     }
 
-    /** Returns by engine what fills have collected from a loan. Omitted engines have 0. */
-    public long[] getCollectedTotals(int holder, int epoch) {
+    /** Returns by engine what the filled lots had frozen of a loan. Omitted engines have 0. */
+    public long[] getFreezeTotals(int holder, int epoch) {
         Loan loan = findLoan(holder, epoch);
-        return loan == null ? new long[0] : loan.collectedTotals.clone();
+        return loan == null ? new long[0] : loan.freezeTotals.clone();
     }
 
     /** The amount that one epoch of one holder has outstanding. */

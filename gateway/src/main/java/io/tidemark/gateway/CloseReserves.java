@@ -445,12 +445,14 @@ final class CloseReserves {
             changeReserve(account, claimedCents);
         }
         long deficit = computeDeficit(account);
-        // A cancel may have lowered the deficit to an amount that the member has.
-        if (result == ClaimResult.GRANTED || (deficit < claimedCents && result == ClaimResult.DENIED)) {
+        if (result == ClaimResult.GRANTED) {
             coverDeficit(account, deficit);
-        } else if (result == ClaimResult.DENIED && account.followsEarlierRequest) {
+        } else if (result == ClaimResult.DENIED && (deficit < claimedCents || account.followsEarlierRequest)) {
+            // A cancel may have lowered the deficit to an amount that the member has. The deadline stays.
             applySearch(account, deficit);
-            claimDeficit(account, deficit, /* followsEarlierRequest= */ false);
+            if (deficit > 0) {
+                claimDeficit(account, deficit, /* followsEarlierRequest= */ false);
+            }
         } else {
             cancelUnfundedCloses(account, deficit, result);
         }

@@ -42,7 +42,7 @@ final class EngineExposures {
     void writeSnapshot(DataOutput output) throws IOException {
         for (GatewayMember member : accounts.getMembers()) {
             Snapshots.writeLongs(output, member.lastTradeIds);
-            Snapshots.writeLongs(output, member.collectedTotals);
+            Snapshots.writeLongs(output, member.freezeTotals);
         }
     }
 
@@ -51,7 +51,7 @@ final class EngineExposures {
         for (GatewayMember member : accounts.getMembers()) {
             if (Snapshots.getVersion(input) >= 4) {
                 Snapshots.readLongs(input, member.lastTradeIds);
-                Snapshots.readLongs(input, member.collectedTotals);
+                Snapshots.readLongs(input, member.freezeTotals);
             } else {
                 // Fills may be in transit until the shard has a trade id of the engine.
                 Arrays.fill(member.lastTradeIds, 1);

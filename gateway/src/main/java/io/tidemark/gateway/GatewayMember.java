@@ -28,8 +28,8 @@ final class GatewayMember {
 
     final long[] lastTradeIds;
 
-    /** By engine, what the fills of the current epoch have collected from their freezes. {@link Shortfalls} reads it. */
-    final long[] collectedTotals;
+    /** By engine, what the filled lots of the current epoch had frozen. {@link Shortfalls} reads it. */
+    final long[] freezeTotals;
 
     /** Owned by {@link MassCancels}. */
     long massCancelChargeEndNs;
@@ -53,7 +53,7 @@ final class GatewayMember {
     GatewayMember(int index, int shard, int limitRow, int engineCount, Holder holder) {
         frozenByEngine = new long[engineCount];
         lastTradeIds = new long[engineCount];
-        collectedTotals = new long[engineCount];
+        freezeTotals = new long[engineCount];
         this.index = index;
         this.shard = shard;
         this.limitRow = limitRow;

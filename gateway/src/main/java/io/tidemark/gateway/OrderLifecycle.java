@@ -246,7 +246,8 @@ final class OrderLifecycle {
         addFrozen(order, account, -fill.frozenAmount());
         int engine = contracts.getContract(order.contract).engine();
         if (FillAcks.isAwaited(fill)) {
-            account.member.collectedTotals[engine] += order.epoch == holder.getEpoch() ? fill.frozenAmount() : 0;
+            account.member.freezeTotals[engine] +=
+                    order.epoch == holder.getEpoch() ? fill.frozenAmount() + fill.uncollectedFreeze() : 0;
             holder.addUncollectedFreeze(account.member.getFundsSlice(), fill.uncollectedFreeze(), order.epoch);
         }
         boolean heldBothSides = account.holdsBothSides();

@@ -49,7 +49,7 @@ final class Shortfalls {
     }
 
     void startEpoch() {
-        accounts.getMembers().forEach(member -> Arrays.fill(member.collectedTotals, 0));
+        accounts.getMembers().forEach(member -> Arrays.fill(member.freezeTotals, 0));
     }
 
     void reduceFrozen(ReduceFrozenAfterFillsDecoder message, int epoch) {
@@ -58,12 +58,12 @@ final class Shortfalls {
             reduceFrozen(message.member(), message.maxFrozen(), epoch);
             return;
         }
-        byte[] bytes = new byte[message.collectedTotalsLength()];
-        message.getCollectedTotals(bytes, 0, bytes.length);
+        byte[] bytes = new byte[message.freezeTotalsLength()];
+        message.getFreezeTotals(bytes, 0, bytes.length);
         LongBuffer shardTotals = ByteBuffer.wrap(bytes).asLongBuffer();
-        long[] missingCents = new long[member.collectedTotals.length];
+        long[] missingCents = new long[member.freezeTotals.length];
         for (int engine = 0; engine < shardTotals.limit(); engine++) {
-            missingCents[engine] = Math.max(0, shardTotals.get(engine) - member.collectedTotals[engine]);
+            missingCents[engine] = Math.max(0, shardTotals.get(engine) - member.freezeTotals[engine]);
         }
         reduceFrozen(message.member(), message.maxFrozen(), epoch, missingCents);
     }
@@ -72,7 +72,7 @@ final class Shortfalls {
         reduceFrozen(memberIndex, maxFrozen, epoch, /* missingCents= */ new long[0]);
     }
 
-    /** @param missingCents by engine, what the fills that this gateway lacks have collected. Several passes disregard it, as fills arrive meanwhile */
+    /** @param missingCents by engine, the freeze of the fills that this gateway lacks. Several passes disregard it, as fills arrive meanwhile */
     private void reduceFrozen(int memberIndex, long maxFrozen, int epoch, long[] missingCents) {
         GatewayMember member = accounts.findMember(memberIndex);
         queued.remove(memberIndex);

@@ -54,6 +54,7 @@ final class Shortfall {
     void reviewExcess(Marks marks, Corrector corrector, FundsMonitor monitor, GatewayPositions gatewayPositions) {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
+        long[] unreleased = new long[caps.length];
         long frozenTotal = 0;
         long unreleasedTotal = 0;
         boolean isResponseDue = false;
@@ -64,7 +65,8 @@ final class Shortfall {
                 frozenTotal += frozen[gateway];
                 // The new terms may release a close reserve.
                 isResponseDue |= frozen[gateway] > 0 && gatewayPositions.hasOlderTerms(gateway);
-                unreleasedTotal += Math.min(frozen[gateway], pool.getUnreleasedFreeze(gateway, epoch));
+                unreleased[gateway] = Math.min(frozen[gateway], pool.getUnreleasedFreeze(gateway, epoch));
+                unreleasedTotal += unreleased[gateway];
             } else {
                 // An unreachable gateway's credit may all be idle, so it proves no excess. Its fence cancels its
                 // orders.
@@ -75,7 +77,7 @@ final class Shortfall {
         if (Math.min(frozenTotal, excess) <= 0) {
             resetConfirmation();
         } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
-            lowerCaps(frozen, excess - unreleasedTotal - gatewayPositions.computeOverlap(member));
+            lowerCaps(frozen, unreleased, excess - unreleasedTotal - gatewayPositions.computeOverlap(member));
             resetConfirmation();
         }
     }
@@ -138,8 +140,10 @@ final class Shortfall {
     /**
      * Takes {@code excess} from as few gateways as possible. Each partial cut is rounded up to a whole order, so only one
      * gateway gets one, and a gateway that is still cancelling is cut further before another is.
+     *
+     * @param unreleased the part of {@code frozen} that belongs to filled lots, which no cancel frees
      */
-    private void lowerCaps(long[] frozen, long excess) {
+    private void lowerCaps(long[] frozen, long[] unreleased, long excess) {
         Comparator<Integer> priority = Comparator.<Integer, Boolean>comparing(shard.outbox::isResponsive)
                 .thenComparing(gateway -> frozen[gateway] == caps[gateway])
                 .thenComparingLong(gateway -> frozen[gateway]);
@@ -148,36 +152,36 @@ final class Shortfall {
                 .boxed()
                 .sorted(priority.reversed())
                 .toList()) {
-            long cut = Math.min(remaining, frozen[gateway]);
+            long cut = Math.min(remaining, frozen[gateway] - unreleased[gateway]);
             if (cut > 0) {
                 remaining -= cut;
                 caps[gateway] = frozen[gateway] - cut;
-                sendCap(gateway);
+                sendCap(gateway, caps[gateway] - unreleased[gateway]);
                 shard.getCounter(LedgerCounter.SHORTFALL_REDUCTIONS_TOTAL).increment();
             }
         }
     }
 
-    private void sendCap(int gateway) {
+    private void sendCap(int gateway, long maxFrozen) {
         int epoch = leases.getLiveEpoch(gateway);
-        long[] collectedTotals = shard.getFundsPool(member).getCollectedTotals(gateway, epoch);
-        if (collectedTotals.length == 0) {
+        long[] freezeTotals = shard.getFundsPool(member).getFreezeTotals(gateway, epoch);
+        if (freezeTotals.length == 0) {
             shard.writer.send(
                     gateway,
                     shard.writer
                             .begin(new ReduceFrozenEncoder())
-                            .maxFrozen(caps[gateway])
+                            .maxFrozen(maxFrozen)
                             .member(member.index));
             return;
         }
-        ByteBuffer totals = ByteBuffer.allocate(collectedTotals.length * Long.BYTES);
-        totals.asLongBuffer().put(collectedTotals);
+        ByteBuffer totals = ByteBuffer.allocate(freezeTotals.length * Long.BYTES);
+        totals.asLongBuffer().put(freezeTotals);
         byte[] message = Messages.encode(
                 new ReduceFrozenAfterFillsEncoder(),
-                encoder -> encoder.maxFrozen(caps[gateway])
+                encoder -> encoder.maxFrozen(maxFrozen)
                         .member(member.index)
                         .epoch(epoch)
-                        .putCollectedTotals(totals.array(), 0, totals.capacity()));
+                        .putFreezeTotals(totals.array(), 0, totals.capacity()));
         shard.outbox.send(gateway, new UnsafeBuffer(message), 0, message.length);
     }
 }

@@ -166,6 +166,20 @@ class CloseFundingTest {
         }
 
         @Test
+        void deferredDenialsDoNotPostponeTheCancelOfAnUnfundedClose() {
+            var close = createClose(X1, Side.SELL, 45, "150");
+            assertSucceeds(close);
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), getMemberShardGroup());
+
+            for (int mark = 140; mark > 133; mark--) {
+                exchange.sendRequest(createMark(String.valueOf(mark)));
+                runForMs(150);
+            }
+
+            assertThat(describeEvents(close)).last().asString().startsWith("cancelled 45");
+        }
+
+        @Test
         void fillThatUsesUpTheDeficitDoesNotKeepTheClose() {
             var close = createClose(X1, Side.SELL, 45, "150");
             assertSucceeds(close);
@@ -368,6 +382,22 @@ class CloseFundingTest {
             healFaults();
 
             assertThat(describeEvents(olderOrder)).containsExactly("accepted 10");
+        }
+
+        @Test
+        void uncollectedFreezeOfAFillThatTheGatewayLacksEndsNoShortfall() {
+            var olderOrder = createBuy(0, 10, "100");
+            var newerOrder = createBuy(0, 10, "100");
+            // The last order freezes 3,000, and its fill collects 2,850.
+            assertSucceeds(olderOrder, newerOrder, createOrder(0, X2, Side.BUY, Effect.OPEN, 30, "95"));
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            exchange.executeRequest(createCounterOrder(X2, Side.SELL, 30, "95"));
+
+            exchange.sendRequest(createMark("96.50"));
+            runForMs(500);
+
+            assertThat(describeEvents(newerOrder)).containsExactly("accepted 10", "cancelled 10 shortfall");
+            assertThat(describeEvents(olderOrder)).as("older order").containsExactly("accepted 10");
         }
 
         private void causeShortfallBehindMissingFill() {
