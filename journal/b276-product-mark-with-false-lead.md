@@ -7,7 +7,10 @@ before the link healed. When it then fell to 95, the idle month stayed at 100 an
 
 **Cause.** The marking engine took the back month for the lead, so the start prices are off by its distance. A contract's engine revises a start price only until a trade affects the contract.
 
-**Open.** No fix was written. Another `--whole-product` mark after the link has healed measures all months again.
+**Fix.** The parts of a product's mark carry the open interests that their engine knew, so they name its lead. If the levels that refute lead trades show that the current lead was larger at that time,
+the parts stay revisable after later trades. A mark with the true lead is never affected. A first version compared the current open interests; it passed the tests, but would also have revised a mark after an ordinary roll.
+
+**Limit,** from the code. As for lead trades, the true lead must have grown to about twice the false one, and no single mark or listing may have followed. Otherwise repeat the `--whole-product` mark.
 
 | Option, compared on paper | Outcome |
 |---|---|
@@ -15,4 +18,4 @@ before the link healed. When it then fell to 95, the idle month stayed at 100 an
 | Send a product's mark to the lead's engine | The mark waits if that engine has just stopped, which is when an operator needs it |
 | Measure against shard 0's lead | Shard 0 can be the stale group, and each engine's revision would undo it |
 
-**Test.** `MarkStabilityTest.idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead` is expected to fail.
+**Test.** `MarkStabilityTest.idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead` was expected to fail.

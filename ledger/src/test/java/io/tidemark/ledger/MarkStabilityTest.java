@@ -454,9 +454,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B276: an engine that missed the lead's growth measures a product's mark against a false lead",
-            withExceptions = AssertionError.class)
     void idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead() {
         var thinMarket = new MarkFixture(1, 0, 0);
         TestCluster cluster = thinMarket.cluster;

@@ -142,15 +142,16 @@ public final class MarkCalculator {
         events.setAnchor(contract, measureAnchor(contract, anchor));
     }
 
-    /** Returns whether the contract's anchor is an operator's mark, and no trade has affected the contract since. */
+    /** Returns whether the contract's anchor is an operator's mark, and either no trade has affected the contract since or it had a false lead. */
     public boolean isAnchorRevisable(int contract) {
         return events.getAnchor(contract).revision() > 0
-                && !hasTradeAfterAnchor(events.getWindow(contract), contract)
-                && !hasTradeAfterAnchor(events.getLeadWindow(contract), contract);
+                && ((!hasTradeAfterAnchor(events.getWindow(contract), contract)
+                                && !hasTradeAfterAnchor(events.getLeadWindow(contract), contract))
+                        || hasFalseLead(contract));
     }
 
     /**
-     * Measures a revisable anchor against the lead's latest mark, which moves no mark. So the marks of several months give the same result
+     * Measures a revisable anchor against the lead's latest mark, which moves no mark unless it had a false lead. So the marks of several months give the same result
      * in any order. Returns whether the anchor changed. Only the contract's engine calls it.
      */
     public boolean reviseAnchor(int contract) {
@@ -239,6 +240,31 @@ public final class MarkCalculator {
     private long computeAverageLessBasis(int contract) {
         long basis = events.getBasis(contract);
         return basis == 0 ? computeLeadAverage(contract) : averageLeadTrades(contract, basis) - basis;
+    }
+
+    /**
+     * Returns whether all anchors of the product are one operator's mark, whose engine took another contract for the lead because it had not
+     * heard of the lead's growth. The anchors have the open interests that it knew.
+     */
+    private boolean hasFalseLead(int contract) {
+        Anchor anchor = events.getAnchor(contract);
+        int lead = events.getLead(contract);
+        boolean hasAssumedLead = false;
+        for (int other : events.getContracts(events.getProduct(contract))) {
+            if (terms.isExpired(other)) {
+                continue;
+            }
+            if (events.getAnchor(other).commandStamp() != anchor.commandStamp()) {
+                return false;
+            }
+            if (other != lead && events.hasLargerAnchor(other, lead)) {
+                if (!events.wasLargerThanAnchor(lead, other)) {
+                    return false;
+                }
+                hasAssumedLead = true;
+            }
+        }
+        return hasAssumedLead;
     }
 
     private boolean hasTradeAfterAnchor(TradeWindow window, int contract) {

@@ -192,6 +192,19 @@ public final class MarkEvents {
         }
     }
 
+    /** Like {@link #isLargerThan}, by the open interests of the two anchors. */
+    boolean hasLargerAnchor(int contract, int other) {
+        double excess = convertLots(anchors[contract].openInterest(), contract, other) - anchors[other].openInterest();
+        return excess > 0 || (excess == 0 && contract < other);
+    }
+
+    /** Returns whether the levels of {@code contract} show that it exceeded the open interest of the anchor of {@code other} at its stamp. */
+    boolean wasLargerThanAnchor(int contract, int other) {
+        Anchor anchor = anchors[other];
+        return contractEvents[contract].levels.wasAbove(
+                convertLots(anchor.openInterest(), other, contract), anchor.stamp());
+    }
+
     int getLead(int contract) {
         return leads[products[contract]];
     }
