@@ -6,8 +6,10 @@
 
 **Cause.** B350's fix changed only how the anchor moves. A contract's own trades still moved with its lead average, which stops at the limits without the basis.
 
-**Fix.** They move like the anchor: with the sum of the lead average and the basis. `PlainMarks` and the verifier's `MarkReplay` follow.
+**Two fixes that failed.** The first moved a contract's own trades like its anchor, with the sum of the lead average and the basis. The script passed, but it caused [B471](b471-former-lead-stops-before-limit.md).
+The second did that only for a contract that has its basis from a mark and has not led today. Both scripts passed, and the tester's 300 limit days without marks showed no difference from the old rule.
+But of 300 with marks, the first difference was worse in 7 and not worse in 12, and 194 ended with a wrong mark instead of 193. That is no clear gain, so both are reverted.
 
-**Test.** `MarkStabilityTest.monthThatTradedAfterItsMarkFollowsALeadWithABasisToTheLimit`. The script passes.
+**Open.** Mark the month when the lead reaches a limit. Taking the larger of the two moves needs both averages in each trade, and was not tried.
 
-**Not changed.** A refuted lead trade is still measured against the clamped average. That needs a partition of the engines, a basis and a limit at once, and was not run.
+**Test.** `MarkStabilityTest.monthThatTradedAfterItsMarkFollowsALeadWithABasisToTheLimit` is expected to fail.

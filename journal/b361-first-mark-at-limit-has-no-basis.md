@@ -6,8 +6,10 @@
 
 **Cause.** The start price was clamped unless the month already had a basis, so it equalled the mark and showed no distance.
 
-**Fix.** It is not clamped either for a month that is marked at the lead's own price. Leaving out the clamp for every mark was rejected on paper: a month that the limit holds back would lose part of its distance.
+**A fix that failed.** It was not clamped either for a month that is marked at the lead's own price. Leaving out the clamp for every mark was rejected on paper: a month that the limit holds back would lose part of its distance.
 
-**Test.** `MarkStabilityTest.monthThatIsFirstMarkedAtALimitSharesTheBasisOnlyAtTheLeadsPrice`. The script passes, and so do 800 random histories of the tester's `check_mark_rules --limits --trades`.
+The script then passed, but the fix caused [B470](b470-product-mark-at-limit-erases-distance.md), and was reverted.
 
-**Cost.** Months that are at one limit only because it hides their distance give the same events. If an operator marks them there, they lose that distance, as rule 6 says.
+**Open.** Months that are at one limit only because it hides their distance give the same events, and must keep that distance. Mark the months again once the lead has left the limit.
+
+**Test.** `MarkStabilityTest.monthThatIsFirstMarkedAtALimitSharesTheLeadsBasis` is expected to fail.

@@ -289,6 +289,9 @@ class MarkStabilityTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "B360: a month with a basis that has traded since its mark stops one basis before the limit",
+            withExceptions = AssertionError.class)
     void monthThatTradedAfterItsMarkFollowsALeadWithABasisToTheLimit() {
         market.closeLots("NEXT", 500, "108");
         market.openLots("FRONT", 500, "100");
@@ -304,19 +307,58 @@ class MarkStabilityTest {
         market.assertMarks("100", "100", "100");
     }
 
-    @ParameterizedTest
-    @CsvSource({"120,100", "115,108"})
-    void monthThatIsFirstMarkedAtALimitSharesTheBasisOnlyAtTheLeadsPrice(String leadPrice, String expected) {
-        market.closeLots("NEXT", 500, "92");
-        market.openLots("FRONT", 500, "100");
-        market.openLots("NEXT", 2_000, "92");
-        market.openLots("NEXT", 1_000, leadPrice);
-        market.completeCommand(createMark("NEXT", leadPrice));
+    @Test
+    @ExpectedToFail(
+            value = "B361: a month that is first marked at a limit does not share the lead's basis",
+            withExceptions = AssertionError.class)
+    void monthThatIsFirstMarkedAtALimitSharesTheLeadsBasis() {
+        rollAndRiseTo("120");
+        Stream.of("NEXT", "FRONT", "BACK").forEach(contract -> market.completeCommand(createMark(contract, "120")));
+
+        market.openLots("NEXT", 1_000, "100");
+
+        market.assertMarks("100", "100", "100");
+    }
+
+    @Test
+    void productMarkAtALimitKeepsTheDistanceOfTheMonths() {
+        rollAndRiseTo("120");
+        market.completeCommand(createProductMark("NEXT", "120"));
+
+        market.openLots("NEXT", 1_000, "100");
+
+        market.assertMarks("108", "100", "108");
+    }
+
+    @Test
+    void monthThatIsMarkedAtALimitBeyondTheLeadsPriceKeepsItsDistance() {
+        rollAndRiseTo("115");
+        market.completeCommand(createMark("NEXT", "115"));
         Stream.of("FRONT", "BACK").forEach(contract -> market.completeCommand(createMark(contract, "120")));
 
         market.openLots("NEXT", 1_000, "100");
 
-        market.assertMarks(expected, "100", expected);
+        market.assertMarks("108", "100", "108");
+    }
+
+    private void rollAndRiseTo(String leadPrice) {
+        market.closeLots("NEXT", 500, "92");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "92");
+        market.openLots("NEXT", 1_000, leadPrice);
+    }
+
+    @Test
+    void formerLeadThatHasConvergedFollowsTheLeadToTheLimit() {
+        market.closeLots("NEXT", 500, "92");
+        market.openLots("FRONT", 500, "100");
+        market.openLots("NEXT", 2_000, "92");
+        market.openLots("FRONT", 10_000, "100");
+        market.openLots("NEXT", 1_000, "100");
+
+        market.openLots("FRONT", 1_000, "80");
+
+        market.assertMarks("80", "80", "80");
     }
 
     @Test

@@ -92,7 +92,7 @@ public final class MarkCalculator {
         trade.setMatch(contract, closedDay, stamp, price, quantity, openInterest);
         boolean isLead = events.isLeadWith(contract, openInterest);
         trade.limitVersion = isLead ? terms.getLimitVersion(events.getProduct(contract)) : NOT_LEAD;
-        trade.impliedPrice = isLead ? 0 : computeAverageLessBasis(contract);
+        trade.impliedPrice = isLead ? 0 : computeLeadAverage(contract);
         if (!isLead) {
             basisEvidence.recordSamples(contract, price, NO_MARK);
         }
@@ -194,8 +194,7 @@ public final class MarkCalculator {
                 long move = leadAverage - terms.getWidestTerms(contract).roundToward(impliedPrice, price);
                 prices.addValue(carryPrice(price, move, defaultPrice), share);
             } else if (window.getLimitVersion(index) == NOT_LEAD) {
-                prices.addValue(
-                        carryPrice(price, defaultPrice - basis - window.getImpliedPrice(index), defaultPrice), share);
+                prices.addValue(carryPrice(price, leadAverage - window.getImpliedPrice(index), defaultPrice), share);
             } else {
                 prices.addValue(defaultPrice, share);
             }
@@ -234,12 +233,6 @@ public final class MarkCalculator {
     public void readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
         events.readSnapshot(input);
         terms.readSnapshot(input, referenceData);
-    }
-
-    /** Equals the lead average, except that it stops where its sum with the contract's basis reaches a limit. */
-    private long computeAverageLessBasis(int contract) {
-        long basis = events.getBasis(contract);
-        return basis == 0 ? computeLeadAverage(contract) : averageLeadTrades(contract, basis) - basis;
     }
 
     /**
@@ -305,24 +298,19 @@ public final class MarkCalculator {
             }
             leadPrice = events.getAnchor(lead).impliedPrice();
         }
-        long leadBasis = events.getBasis(lead);
-        boolean hasBasis = events.getBasis(contract) != 0
-                || (leadBasis != 0
-                        && convertToTick(contract, lead, leadPrice + leadBasis, anchor.price(), /* hasBasis= */ true)
-                                == anchor.price());
-        long impliedPrice = convertToTick(contract, lead, leadPrice, anchor.price(), hasBasis);
-        long priceWithBasis = convertToTick(contract, lead, leadPrice + leadBasis, anchor.price(), hasBasis);
+        long impliedPrice = convertToTick(contract, lead, leadPrice, anchor.price());
+        long priceWithBasis = convertToTick(contract, lead, leadPrice + events.getBasis(lead), anchor.price());
         return anchor.withImpliedPrice(
                 impliedPrice, selectMedian(impliedPrice, priceWithBasis, anchor.price()) - impliedPrice);
     }
 
-    /** For a contract that has or gets a basis, the result may lie beyond a limit. */
-    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice, boolean hasBasis) {
+    /** For a contract with a basis, the result may lie beyond a limit. */
+    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice) {
         Contract target = terms.getWidestTerms(contract);
         Contract source = terms.getWidestTerms(lead);
-        long price = hasBasis
-                ? convertBeyondLimits(target, source, leadPrice)
-                : convertPrice(target, source, leadPrice, anchorPrice);
+        long price = events.getBasis(contract) == 0
+                ? convertPrice(target, source, leadPrice, anchorPrice)
+                : convertBeyondLimits(target, source, leadPrice);
         return target.roundToward(price, anchorPrice);
     }
 

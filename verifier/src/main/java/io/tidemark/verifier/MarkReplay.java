@@ -73,14 +73,16 @@ final class MarkReplay {
     }
 
     BigDecimal computeMark(Contract contract) {
+        BigDecimal average = getAverage(contract, leadTrades.size(), ZERO);
         BigDecimal target = getAverage(contract, leadTrades.size(), getBasis(contract));
-        BigDecimal average = target.subtract(getBasis(contract));
         NavigableMap<BigDecimal, Long> sharesByPrice = new TreeMap<>();
         long missingShare = visitLatest(getTrades(contract), MEDIAN_SHARE, (trade, share) -> {
             BigDecimal price = trade.isLead()
                     ? target
                     : selectMedian(
-                            trade.price(), target, trade.price().add(average).subtract(getAverageLessBasis(trade)));
+                            trade.price(),
+                            target,
+                            trade.price().add(average).subtract(getAverage(contract, trade.leadTradeCount(), ZERO)));
             sharesByPrice.merge(price, share, Long::sum);
         });
         sharesByPrice.merge(target, missingShare, Long::sum);
@@ -125,8 +127,9 @@ final class MarkReplay {
 
     /** Returns the distance that {@code trade} shows both from the lead average of its time and from {@code impliedPrice}. */
     private BigDecimal computeDistanceBefore(Trade trade, BigDecimal impliedPrice) {
-        BigDecimal distanceAtTrade =
-                trade.isLead() ? trade.basis() : trade.price().subtract(getAverageLessBasis(trade));
+        BigDecimal distanceAtTrade = trade.isLead()
+                ? trade.basis()
+                : trade.price().subtract(getAverage(trade.contract(), trade.leadTradeCount(), ZERO));
         return selectMedian(
                 getBasis(trade.contract()), distanceAtTrade, trade.price().subtract(impliedPrice));
     }
@@ -170,12 +173,6 @@ final class MarkReplay {
                             .multiply(BigDecimal.valueOf(share))));
             return ProductTrades.roundAverage(contract, start, moves.stream().reduce(ZERO, BigDecimal::add));
         });
-    }
-
-    /** Returns the lead average at the time of {@code trade}. Only its sum with the basis stops at the limits. */
-    private BigDecimal getAverageLessBasis(Trade trade) {
-        return getAverage(trade.contract(), trade.leadTradeCount(), trade.basis())
-                .subtract(trade.basis());
     }
 
     private BigDecimal getBasis(Contract contract) {

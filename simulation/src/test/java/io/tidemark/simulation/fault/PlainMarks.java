@@ -92,24 +92,20 @@ final class PlainMarks {
             return;
         }
         long average = averageLeadTrades(lead, 0);
-        boolean hasBasis = getBasis(contract) != 0
-                || (getBasis(lead) != 0
-                        && convertToTick(contract, lead, average + getBasis(lead), price, /* hasBasis= */ true)
-                                == price);
-        long startPrice = convertToTick(contract, lead, average, price, hasBasis);
-        long priceWithBasis = convertToTick(contract, lead, average + getBasis(lead), price, hasBasis);
+        long startPrice = convertToTick(contract, lead, average, price);
+        long priceWithBasis = convertToTick(contract, lead, average + getBasis(lead), price);
         anchorImpliedPrices[contract] = startPrice;
         anchorBases[contract] = computeMedian(LongStream.of(startPrice, priceWithBasis, price)) - startPrice;
     }
 
-    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice, boolean hasBasis) {
+    private long convertToTick(int contract, int lead, long leadPrice, long anchorPrice) {
         Contract target = data.getContract(contract);
         Contract source = data.getContract(lead);
         long impliedPrice = target.followMove(target.settlementPrice(), source, source.settlementPrice(), leadPrice);
         return target.roundToward(
-                hasBasis
-                        ? convertBeyondLimits(lead, leadPrice, contract)
-                        : target.clampToLimits(impliedPrice, anchorPrice),
+                getBasis(contract) == 0
+                        ? target.clampToLimits(impliedPrice, anchorPrice)
+                        : convertBeyondLimits(lead, leadPrice, contract),
                 anchorPrice);
     }
 
@@ -140,13 +136,13 @@ final class PlainMarks {
                 first.quantity(),
                 share,
                 isLead,
-                averageLeadTrades(contract, basis) - basis,
+                averageLeadTrades(contract, 0),
                 basis));
     }
 
     long computeMark(int contract) {
+        long implied = averageLeadTrades(contract, 0);
         long adjusted = averageLeadTrades(contract, getBasis(contract));
-        long implied = adjusted - getBasis(contract);
         var sharesByPrice = new TreeMap<Long, Long>();
         long missingShare = visitLatest(
                 streamTrades(contract).filter(trade -> trade.contract() == contract),
@@ -158,7 +154,7 @@ final class PlainMarks {
                                         trade.price(), adjusted, trade.price() + implied - trade.impliedPrice())),
                         share,
                         Long::sum));
-        sharesByPrice.merge(carryAnchor(contract, adjusted, implied), missingShare, Long::sum);
+        sharesByPrice.merge(carryAnchor(contract, adjusted, adjusted - getBasis(contract)), missingShare, Long::sum);
         return findWeightedMedian(sharesByPrice);
     }
 
