@@ -6,13 +6,13 @@
 
 **Cause.** Only the gateway that gets the shortfall's cap drops such losses.
 
-**Fix.** When the shard starts to confirm a shortfall, it sends a `ReserveReleaseRequest` to each gateway with a loan. They drop the reached losses and resize their reserves, and the returns arrive within the 50 ms.
-Doing so at a sweep would miss a member whose slices are swept already.
+**A failed attempt.** When the shard starts to confirm a shortfall, it sends a `ReserveReleaseRequest` to each gateway with a loan. At first they dropped the reached losses, and the test and the tester's script
+`reached_loss_cancels_order_elsewhere` passed. A tester then saw, by reading, that an excess of under 50 ms so drops a loss for good, which is unsecured if the mark returns. Never accepting wrongly wins, so we undid that part.
+`CloseFundingTest.lossThatTheMarkHasReachedCancelsNoOrderAtAnotherGateway` is expected to fail, and the script fails again.
 
-**Tests.** `CloseFundingTest.lossThatTheMarkHasReachedCancelsNoOrderAtAnotherGateway` and `ShortfallMarksTest.reserveOfEarlierMarksCancelsNoOrderAtAnotherGateway`.
-**Script.** The tester's `reached_loss_cancels_order_elsewhere` passes.
+**What is fixed.** The gateways still resize their reserves to the current marks, which a later review reverses if the marks return. The test is `ShortfallMarksTest.reserveOfEarlierMarksCancelsNoOrderAtAnotherGateway`.
 
-**Still open.** On a busy engine the request can precede the marks, as the cap did in [B362](b362-cap-precedes-marks.md), and a round trip can exceed 50 ms.
+**Also open.** On a busy engine the request can precede the marks, as the cap did in [B362](b362-cap-precedes-marks.md), and a round trip can exceed 50 ms.
 `reserveOfEarlierMarksOnABusyEngineCancelsNoOrderAtAnotherGateway` is expected to fail. Waiting for the releases after the probe would delay the cancels of every real shortfall, so we did not try it.
 
 **Cost.** For each excess of a member with loans at several gateways, one message to each, and one search for each account with a reserve.

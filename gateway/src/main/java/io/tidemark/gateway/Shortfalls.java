@@ -79,6 +79,11 @@ final class Shortfalls {
         if (member == null || member.frozen <= maxFrozen) {
             return;
         }
+        for (AccountState account : member.accounts) {
+            if (account.closeReserve > 0) {
+                lifecycle.lowerUnfrozenLosses(account);
+            }
+        }
         releaseOutdatedReserves(memberIndex);
         var shortfall = new ShortfallCancels(maxFrozen, epoch, orders.getNumberBound());
         if (!pacer.trySpend(member.orderCount, member.accounts.size())) {
@@ -98,7 +103,7 @@ final class Shortfalls {
         } while (endPass(shortfall));
     }
 
-    /** A shortfall precedes the review that follows new marks. */
+    /** A shortfall precedes the review that follows new marks. This keeps the reached losses, as it may not be confirmed. */
     void releaseOutdatedReserves(int memberIndex) {
         GatewayMember member = accounts.findMember(memberIndex);
         if (member == null) {
@@ -106,7 +111,6 @@ final class Shortfalls {
         }
         for (AccountState account : member.accounts) {
             if (account.closeReserve > 0) {
-                lifecycle.lowerUnfrozenLosses(account);
                 reserves.releaseExcess(account);
             }
         }

@@ -770,6 +770,9 @@ class CloseFundingTest {
         }
 
         @Test
+        @ExpectedToFail(
+                value = "B325: a shortfall drops the reached losses only at the gateway that gets its cap",
+                withExceptions = AssertionError.class)
         void lossThatTheMarkHasReachedCancelsNoOrderAtAnotherGateway() {
             assertSucceeds(createDeposit("16000"), createClose(X1, Side.SELL, 50, "90"));
             var order = createOrder(1, X2, Side.BUY, Effect.OPEN, 50, "100");
