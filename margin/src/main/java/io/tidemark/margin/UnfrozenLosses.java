@@ -49,6 +49,14 @@ public final class UnfrozenLosses {
         }
     }
 
+    /** Returns an independent store that has the losses of {@code account} as those of account 0. */
+    public UnfrozenLosses copyAccount(int account) {
+        var copy = new UnfrozenLosses();
+        long[] row = getRow(account);
+        copy.rows = new long[][] {Arrays.copyOf(row, getEnd(row))};
+        return copy;
+    }
+
     public boolean isEmpty(int account) {
         return getRow(account)[0] == 0;
     }

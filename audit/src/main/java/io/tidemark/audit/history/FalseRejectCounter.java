@@ -144,9 +144,14 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     }
 
     public FalseRejectCounter(Exchange exchange) {
+        this(exchange, /* maxCopyBytes= */ Runtime.getRuntime().maxMemory() / 8);
+    }
+
+    /** {@code maxCopyBytes} limits the memory of the {@link DeferredReserves}, and has no effect on the report. */
+    FalseRejectCounter(Exchange exchange, long maxCopyBytes) {
         referenceData = exchange.referenceData();
         markStage = new MarkStage(exchange);
-        ideal = new IdealExchange(exchange);
+        ideal = new IdealExchange(exchange, maxCopyBytes);
         accounts = Stream.generate(AccountOrders::new)
                 .limit(referenceData.getAccountCount())
                 .toArray(AccountOrders[]::new);
@@ -216,6 +221,10 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                 countsByMember,
                 Optional.ofNullable(firstUnusableDepositReject),
                 Optional.ofNullable(firstUnavailableDepositReject)));
+    }
+
+    long getReserveComputationCount() {
+        return ideal.getReserveComputationCount();
     }
 
     /** Changes only the state of the row's account, or for a transfer that of its member. */

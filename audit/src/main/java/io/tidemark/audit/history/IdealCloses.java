@@ -100,9 +100,7 @@ final class IdealCloses {
 
     /** Returns what {@code extraLots} more lots of {@code order} add to the reserve of its account. */
     long computeAddedReserve(IdealOrder order, long extraLots) {
-        long lots = order.opening
-                ? extraLots
-                : Math.min(extraLots, getPosition(order).closableLots.get());
+        long lots = countAddedLots(order, extraLots);
         if (lots <= 0) {
             return 0;
         }
@@ -110,6 +108,19 @@ final class IdealCloses {
         boolean isLong = order.buy == order.opening;
         return calculator.computeAddedIncrease(
                 positions, liveOrders, order.account, order.contract, isLong, order.opening, lots);
+    }
+
+    /** Like {@link #computeAddedReserve}, with the computation left to the result. {@link #countAddedLots} must be positive. */
+    DeferredReserves.Reserve deferAddedReserve(IdealOrder order, long extraLots, DeferredReserves reserves) {
+        updateCoveredLots(order.account);
+        return reserves.deferReserve(positions, liveOrders, order, countAddedLots(order, extraLots));
+    }
+
+    /** Returns how many of {@code extraLots} more lots of {@code order} count for the reserve. */
+    long countAddedLots(IdealOrder order, long extraLots) {
+        return order.opening
+                ? extraLots
+                : Math.min(extraLots, getPosition(order).closableLots.get());
     }
 
     /** Returns the loss that each lot secures if {@code close} has {@code openLots} at {@code price}. */

@@ -3,6 +3,7 @@ package io.tidemark.audit.history;
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.OffMarketLoss;
@@ -12,6 +13,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.workload.history.HistoryRow;
 import java.util.Arrays;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** The acceptance rule of docs/formats.md with one balance per resource: no slices, no replicas and no latency. */
@@ -23,6 +25,7 @@ final class IdealExchange {
     private final PortfolioCalculator calculator;
     private final PositionStore positions;
     private final IdealCloses closes;
+    private final DeferredReserves deferredReserves;
     private final IdealFunds[] funds;
     private final IdealFunds.Account[] accounts;
     private final Long2ObjectHashMap<Headroom> limits = new Long2ObjectHashMap<>();
@@ -33,6 +36,7 @@ final class IdealExchange {
     private long markVersion;
     private long lastMarkChangeUs = Long.MIN_VALUE;
     private long nowUs;
+    private long immediateReserveCount;
 
     /** Receives an amount of one resource. */
     @FunctionalInterface
@@ -40,11 +44,12 @@ final class IdealExchange {
         void visit(Headroom headroom, long amount);
     }
 
-    IdealExchange(Exchange exchange) {
+    IdealExchange(Exchange exchange, long maxCopyBytes) {
         referenceData = exchange.referenceData();
         calculator = new PortfolioCalculator(referenceData);
         positions = exchange.createPositionStore(account -> true);
         closes = new IdealCloses(referenceData, calculator, positions);
+        deferredReserves = new DeferredReserves(referenceData, calculator, maxCopyBytes);
         funds = referenceData.getMembers().stream()
                 .map(member -> new IdealFunds(member.equityCents(), calculator, positions, closes))
                 .toArray(IdealFunds[]::new);
@@ -92,11 +97,11 @@ final class IdealExchange {
      * Returns whether {@code cents} fit only because of a deposit that was due to be usable at {@code sentUs}, with no
      * change of the member or of a mark since then that could justify a rejection.
      */
-    boolean needsOverdueDeposit(int account, long cents, long sentUs) {
+    boolean needsOverdueDeposit(int account, LongSupplier cents, long sentUs) {
         IdealFunds memberFunds = getFunds(account);
         return sentUs >= memberFunds.lastChangeUs + DEPOSIT_DEADLINE_US
                 && sentUs >= lastMarkChangeUs + CORRECTION_CYCLE_US
-                && cents > refreshFunds(account, Long.MAX_VALUE).get() - memberFunds.lastDepositCents;
+                && cents.getAsLong() > refreshFunds(account, Long.MAX_VALUE).get() - memberFunds.lastDepositCents;
     }
 
     /** Returns the cents that each of {@code openLots} freezes. {@code freezePrice} matters only if the order opens. */
@@ -114,7 +119,29 @@ final class IdealExchange {
 
     /** Returns what {@code extraLots} more lots of the order add to the close reserve of its account. */
     long computeAddedReserve(IdealOrder order, long extraLots) {
+        immediateReserveCount++;
         return closes.computeAddedReserve(order, extraLots);
+    }
+
+    /** Returns how many added reserves were computed, at once or deferred. */
+    long getReserveComputationCount() {
+        return immediateReserveCount + deferredReserves.getComputationCount();
+    }
+
+    /** Returns whether {@link #deferAddedReserve} is possible, and cheaper than {@link #computeAddedReserve}. */
+    boolean canDeferAddedReserve(IdealOrder order, long extraLots) {
+        return deferredReserves.hasCapacity()
+                && CloseCalculator.isLargePortfolio(positions, order.account)
+                && closes.countAddedLots(order, extraLots) > 0;
+    }
+
+    DeferredReserves.Reserve deferAddedReserve(IdealOrder order, long extraLots) {
+        return closes.deferAddedReserve(order, extraLots, deferredReserves);
+    }
+
+    /** Returns an upper bound of {@link #computeAddedReserve} for any order of {@code account}. */
+    long computeMaxAddedReserve(int account) {
+        return calculator.computeOffsetMargin(positions, account);
     }
 
     /**
@@ -240,6 +267,7 @@ final class IdealExchange {
     private void setMark(int contract, long price) {
         if (calculator.getMark(contract) != price) {
             calculator.setMark(contract, price);
+            deferredReserves.invalidateMarks();
             markVersion++;
             lastMarkChangeUs = nowUs;
         }

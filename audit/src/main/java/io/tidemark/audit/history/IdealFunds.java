@@ -125,6 +125,9 @@ final class IdealFunds {
         }
         staleAccounts.forEach(Account::revalueAccount);
         staleAccounts.clear();
+        if (computeAvailable() < available.getMaxWatchedAmount()) {
+            available.resolveBoundsAbove(computeAvailable());
+        }
         if (hasReserveBounds && computeAvailable() < Math.max(neededCents, available.getMaxWatchedAmount())) {
             hasReserveBounds = false;
             for (Account account : accounts) {

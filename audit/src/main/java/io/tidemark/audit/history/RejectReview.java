@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Compares what a rejected request needed with the headroom that existed between its sending and its response. */
 final class RejectReview {
@@ -45,7 +46,11 @@ final class RejectReview {
     private final HistoryRow rejection;
     private final List<Headroom.Watch> watches = new ArrayList<>();
     private boolean fittedAtStart;
+
+    /** The funds that the request needs, without a {@link #deferredReserve}. */
     private long addedCents;
+
+    private DeferredReserves.@Nullable Reserve deferredReserve;
 
     RejectReview(
             IdealExchange exchange, IdealOrder order, boolean isConvertible, HistoryRow request, HistoryRow rejection) {
@@ -86,8 +91,12 @@ final class RejectReview {
         long cents = MarginMath.multiplySaturated(
                 openLots,
                 exchange.computeLotFreeze(order, openLots, request.price(), selectFreezePrice(referenceData)));
-        addedCents = Math.min(Math.max(0, cents - order.getOpenLots() * order.lotMarginCents), Money.MAX_CENTS)
-                + Math.min(exchange.computeAddedReserve(order, openLots - order.getOpenLots()), Money.MAX_CENTS);
+        addedCents = Math.min(Math.max(0, cents - order.getOpenLots() * order.lotMarginCents), Money.MAX_CENTS);
+        long extraLots = openLots - order.getOpenLots();
+        if (tryDeferReserve(extraLots)) {
+            return;
+        }
+        addedCents += Math.min(exchange.computeAddedReserve(order, extraLots), Money.MAX_CENTS);
         if (addedCents > 0) {
             watchNeed(exchange.refreshFunds(order.account, addedCents), addedCents);
         }
@@ -95,8 +104,40 @@ final class RejectReview {
 
     /** Called when the ideal exchange has reached the time at which the rejection was received. */
     Verdict classifyReject() {
+        Verdict verdict = computeVerdict();
+        if (deferredReserve != null) {
+            deferredReserve.releaseCopy();
+        }
+        return verdict;
+    }
+
+    /**
+     * Watches an upper bound of the need if the funds cover it. A request without a freeze does not qualify, because its reserve
+     * decides whether the funds are valued at all, and so when their next valuation is due.
+     */
+    private boolean tryDeferReserve(long extraLots) {
+        if (addedCents == 0 || !exchange.canDeferAddedReserve(order, extraLots)) {
+            return false;
+        }
+        long maxCents = addedCents + Math.min(exchange.computeMaxAddedReserve(order.account), Money.MAX_CENTS);
+        Headroom funds = exchange.refreshFunds(order.account, addedCents);
+        if (funds.get() < maxCents) {
+            return false;
+        }
+        deferredReserve = exchange.deferAddedReserve(order, extraLots);
+        watches.add(funds.startBoundWatch(maxCents, this::computeNeededCents));
+        return true;
+    }
+
+    private long computeNeededCents() {
+        return addedCents + (deferredReserve == null ? 0 : Math.min(deferredReserve.computeCents(), Money.MAX_CENTS));
+    }
+
+    private Verdict computeVerdict() {
         if (fittedAtStart && addedCents > 0) {
-            exchange.refreshFunds(order.account, addedCents);
+            // A reserve that is not known yet counts through its watch.
+            long reserveCents = deferredReserve == null ? 0 : deferredReserve.getKnownCents();
+            exchange.refreshFunds(order.account, addedCents + Math.min(reserveCents, Money.MAX_CENTS));
         }
         boolean fittedThroughout = true;
         for (Headroom.Watch watch : watches) {
@@ -114,7 +155,7 @@ final class RejectReview {
             default -> Verdict.FALSE;
         };
         return depositVerdict != Verdict.FALSE
-                        && exchange.needsOverdueDeposit(order.account, addedCents, request.timeUs())
+                        && exchange.needsOverdueDeposit(order.account, this::computeNeededCents, request.timeUs())
                 ? depositVerdict
                 : Verdict.FALSE;
     }
