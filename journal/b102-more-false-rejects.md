@@ -27,4 +27,5 @@ A shard's entries still take about three times as long to apply as in 0.3.0, and
 A profile at full size showed that the shard takes about the CPU time of 0.3.0, in fewer entries. The overloads were [B181](b181-slower-maker-gateways.md).
 The 30 seeds of short-lived quotes have 65 false rejects, 52 of them blocked replaces, against 64 and 55 for 0.3.0. So in simulated time the difference is within what a new message redraws, although the one seed of the original case still fails.
 What is left at full size comes from CPU time, above all in the first second. docs/performance.md has the figures.
-One run of 60 s had 117 false rejects in 100,000. Its shards' entries took a mean of 0.77 ms, against 0.4 in 20 s, so some cost grows during the run.
+One run of 60 s had 117 false rejects in 100,000. My guess that some cost grows during a run was probably wrong: in a profile, a shard's CPU time grew only by 9%, while the gateways took 35 to 50% more than in 0.3.0, mostly for reserves.
+In runs of 60 s, 0.3.0 misses the limit too, by less. Nothing was tuned.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultSimulationTest {
     @Test
@@ -50,6 +51,14 @@ class FaultSimulationTest {
         for (long seed : new long[] {910_610, 910_619, 910_846}) {
             verifySeed(seed);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B443: a cancel takes just over 1 s at the start of a fivefold overload of the disk",
+            withExceptions = AssertionError.class)
+    void cancelTakesAtMostOneSecondInAnOverloadOfTheDisk() {
+        new FaultSimulation(1_503_575, line -> {}).run();
     }
 
     @Test
