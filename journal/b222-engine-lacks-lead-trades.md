@@ -28,3 +28,9 @@ The peer then fetches the trades from the shards at once, and every 0.8 s while 
 `engineThatOnlyHearsItsPeerAndTheShardsTakesNoOrderAtAMarkOfTwoSeconds` was expected to fail, and `skippedEngineThatThenLosesTheShardsTakesNoOrderAtAMarkOfTwoSeconds` varies the time of the second fault.
 
 **Its limit,** from the code: a peer that has lost two replicas still counts as lost only after about 3 s. Its trades after that loss do not commit, so only those that reached a shard and not this engine are late.
+
+**Still open,** in the simulator's `LostPeerMarkTest`. Both tests are expected to fail, and `fallBindsWithinTwoSecondsIfThePeerLosesAllReplicas` passes without their triggers.
+
+- `fallBindsWithinTwoSecondsIfThePeerLosesTwoReplicas` shows that limit. The gateway got the mark about 2.5 s after the trade.
+- `fallBindsWithinTwoSecondsIfThePeerIsLostBeforeItsFirstMessage` was found while writing it. Channels are opened in advance only between different roles, so an engine does not monitor a peer with which it has exchanged no packet.
+  If that peer stops after its first trade has reached only the shards, no loss is reported. The gateway accepted an order, and still had the old mark after 24 s. No fix was tried, and it was not run on real processes.

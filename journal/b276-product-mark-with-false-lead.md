@@ -10,7 +10,7 @@ before the link healed. When it then fell to 95, the idle month stayed at 100 an
 **Fix.** The parts of a product's mark carry the open interests that their engine knew, so they name its lead. If the levels that refute lead trades show that the current lead was larger at that time,
 the parts stay revisable after later trades. A mark with the true lead is never affected. A first version compared the current open interests; it passed the tests, but would also have revised a mark after an ordinary roll.
 
-**Limit,** from the code. As for lead trades, the true lead must have grown to about twice the false one, and no single mark or listing may have followed. Otherwise repeat the `--whole-product` mark.
+**Limit,** from the code. As for lead trades, the true lead must have grown to about twice the false one, and no single mark or listing may have followed. Otherwise mark each month singly: once the lead has moved, a `--whole-product` mark keeps the false distance.
 
 | Option, compared on paper | Outcome |
 |---|---|
@@ -19,3 +19,6 @@ the parts stay revisable after later trades. A mark with the true lead is never 
 | Measure against shard 0's lead | Shard 0 can be the stale group, and each engine's revision would undo it |
 
 **Test.** `MarkStabilityTest.idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead` was expected to fail.
+
+**Still open.** `MarkStabilityTest.idleMonthFollowsTheLeadIfASingleMarkFollowsAProductMarkWithAFalseLead` is expected to fail, and passes without the single mark. A listing in its place gave the same marks.
+A smaller growth, 30 lots against 20, left no false distance: the back month's trades stay lead trades, as rule 2 of the marks says, with or without the product's mark.

@@ -19,3 +19,5 @@ latest answered probe (`FeedOrder`). Once that range is a large move, it probes 
 **Its cost.** One lookup for each fill at a shard, and one probe of each other engine of the product at a large move. A fill within that round trip can have the move withheld from withdrawals until a mark or the settlement.
 
 **Limit.** As between two passes, a move below a quarter of the lot margin is ignored. Counting every tick would add up over a market maker's fills.
+`UnconfirmedGainsTest.smallFallRightAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed` shows it and is expected to fail: 40 is withheld instead of 240.
+All 240 are withheld without the partition, or if the fall comes 2 s after the fill.

@@ -23,3 +23,5 @@ The first version recorded each anchor for all contracts of its product. `LargeC
 **Cost.** A fill on another engine while a large move or a mark is in transit has its gain against the new mark withheld from withdrawals, until a mark or the settlement. Clock skew lengthens that time, up to about 1 s.
 
 **Limit.** A clock that jumps ahead during the delay itself hides that much of it, as does a clock that is ahead at an engine's first event.
+`UnconfirmedGainsTest.brieflyDelayedMarkConfirmsNoLaterCloseAfterAClockJump` shows it and is expected to fail: nothing is withheld instead of 100. It passes without the jump,
+and also if the marking engine reaches the other engine, whose stamps then show the jump to the shard.

@@ -514,6 +514,30 @@ class MarkStabilityTest {
         thinMarket.assertMarks("95", "95", "90");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "B276: a single mark after a product's mark with a false lead keeps the false distance",
+            withExceptions = AssertionError.class)
+    void idleMonthFollowsTheLeadIfASingleMarkFollowsAProductMarkWithAFalseLead() {
+        var thinMarket = new MarkFixture(1, 0, 0);
+        TestCluster cluster = thinMarket.cluster;
+        cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        sendTrade(thinMarket, "FRONT", 5_000, "100");
+        sendTrade(thinMarket, "BACK", 20, "90");
+        thinMarket.exchange.sendCommand(createProductMark("BACK", "90"));
+        cluster.runFor(Duration.ofMillis(50));
+        sendTrade(thinMarket, "FRONT", 1, "100");
+        thinMarket.exchange.sendCommand(createMark("BACK", "90"));
+        cluster.runFor(Duration.ofMillis(50));
+        thinMarket.healChannels();
+        thinMarket.assertMarks("100", "100", "90");
+
+        thinMarket.openLots("FRONT", 1_000, "95");
+
+        thinMarket.assertMarks("95", "95", "90");
+    }
+
     /** Runs for less time than an engine needs to find another unresponsive. */
     private static void sendTrade(MarkFixture target, String contract, long quantity, String price) {
         sendTrade(target, contract, quantity, price, Duration.ofMillis(120));

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
 class UnconfirmedGainsTest {
@@ -412,6 +413,25 @@ class UnconfirmedGainsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "B333: a move below a quarter of the lot margin is missed in the first second of a partition",
+            withExceptions = AssertionError.class)
+    void smallFallRightAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed() {
+        GroupLayout layout = market.cluster.layout;
+        market.openLots("FRONT", 1_000, "100");
+        layout.listGroups(Role.LEDGER).forEach(group -> market.cluster.cutChannel(layout.getEngineGroup(1), group));
+        sendTrade("M", "L", "BACK", 10, "100");
+        sendTrade("C", "L", "FRONT", 1_000, "98");
+        sendTrade("C", "L", "FRONT", 1_000, "100");
+        market.cluster.runFor(Duration.ofSeconds(3));
+
+        market.healChannels();
+
+        // Each of the 12 lots has gained 20 since the fall.
+        assertWithheld("240");
+    }
+
+    @Test
     void markFromAStaleFeedConfirmsNoLaterCloseOnAnotherEngine() {
         closeAfterAnUnreportedMark(Duration.ofSeconds(3));
 
@@ -444,6 +464,22 @@ class UnconfirmedGainsTest {
     void brieflyDelayedMarkConfirmsNoLaterCloseDespiteClockSkew(long skewUs) {
         market.cluster.shiftWallClock(market.cluster.layout.getEngineGroup(0), skewUs);
         market.openLots("FRONT", 1_000, "100");
+
+        closeAfterAnUnreportedMark(Duration.ofMillis(100));
+
+        assertWithheld("100");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B334: a clock that jumps ahead right before a delayed mark hides the mark's time in transit",
+            withExceptions = AssertionError.class)
+    void brieflyDelayedMarkConfirmsNoLaterCloseAfterAClockJump() {
+        GroupLayout layout = market.cluster.layout;
+        market.openLots("FRONT", 1_000, "100");
+        market.cluster.shiftWallClock(layout.getEngineGroup(0), /* skewUs= */ 5_000_000);
+        // Otherwise the stamp of the close follows that of the mark, and shows the jump to the shard.
+        market.cluster.cutChannel(layout.getEngineGroup(0), layout.getEngineGroup(1));
 
         closeAfterAnUnreportedMark(Duration.ofMillis(100));
 
