@@ -538,6 +538,27 @@ class MarkStabilityTest {
         thinMarket.assertMarks("95", "95", "90");
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "B490: revising a product's mark with a false lead moves a month away from its later trades",
+            withExceptions = AssertionError.class)
+    void tradedMonthKeepsItsPriceAfterAProductMarkWithAFalseLead() {
+        var thinMarket = new MarkFixture(1, 0, 0);
+        TestCluster cluster = thinMarket.cluster;
+        cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        sendTrade(thinMarket, "FRONT", 8_000, "100");
+        sendTrade(thinMarket, "BACK", 100, "94");
+        thinMarket.exchange.sendCommand(createProductMark("BACK", "94"));
+        // Delays of 650 to 1,050 ms reproduce B490. With 450 or 1,550 ms, BACK stays at 94.
+        cluster.runFor(Duration.ofMillis(850));
+        sendTrade(thinMarket, "BACK", 600, "94");
+
+        thinMarket.healChannels();
+
+        thinMarket.assertMarks("100", "100", "94");
+    }
+
     /** Runs for less time than an engine needs to find another unresponsive. */
     private static void sendTrade(MarkFixture target, String contract, long quantity, String price) {
         sendTrade(target, contract, quantity, price, Duration.ofMillis(120));
