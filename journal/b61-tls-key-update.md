@@ -12,3 +12,6 @@ The other, at a load average above 110, had three idle timeouts and no pause ove
 *Wrong first test:* it passed without the fix, because a socket still takes bytes when it is too full to be selected.
 
 **Cost.** 17 KiB for each TLS connection.
+
+**Still open.** At fbf9f770 the script failed in two of four runs on a busy machine, with one and two idle timeouts and pauses of 2.9 and 5.8 s. It forces a key update every 8 MiB.
+Its control, which has no key update, failed the same way in one of two runs. So this remainder has another cause, perhaps a starved client. It was not traced, and no test shows it.
