@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages on the channels between groups. Template ids start at 100, so they are unique across both schemas. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="io.tidemark.protocol.wire" id="2" version="4" byteOrder="littleEndian">
+                   package="io.tidemark.protocol.wire" id="2" version="5" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
 
   <!-- Gateway to engine: an order. It is accepted already if gatewayQuantity covers it. Otherwise a LotsReserved or
@@ -9,7 +9,7 @@
   <sbe:message name="PlaceOrder" id="100">
     <field name="orderKey" id="1" type="int64" description="Chosen by the gateway and never reused"/>
     <field name="price" id="2" type="int64" description="The daily limit for a market order"/>
-    <field name="lotMargin" id="3" type="int64" description="Frozen for each lot; 0 for a close"/>
+    <field name="lotMargin" id="3" type="int64" description="Frozen for each lot. If it is negative, the shard withholds that much of the margin that a closed lot releases"/>
     <field name="account" id="4" type="int32"/>
     <field name="contract" id="5" type="int32"/>
     <field name="quantity" id="6" type="int32"/>
@@ -73,7 +73,7 @@
     <field name="frozenAmount" id="4" type="int64" description="Collected from the freeze of the order"/>
     <field name="topUpAmount" id="5" type="int64" description="Collected from the slice of the engine"/>
     <field name="quantity" id="6" type="int32"/>
-    <field name="uncollectedFreeze" id="7" type="int64" sinceVersion="4" description="The freeze of these lots beyond frozenAmount"/>
+    <field name="uncollectedFreeze" id="7" type="int64" sinceVersion="4" description="The freeze of these lots beyond frozenAmount, which leaves the loan too since version 5. Negative like the order's lotMargin"/>
   </sbe:message>
 
   <!-- Engine to gateway: the order's open lots are cancelled. -->
@@ -126,6 +126,20 @@
     <field name="epoch" id="6" type="int32" description="The gateway epoch of the last fill's order"/>
     <field name="longSide" id="7" type="Flag"/>
     <field name="complete" id="8" type="Flag" description="FALSE if a further FillAck of the account follows at once"/>
+  </sbe:message>
+
+  <!-- Gateway to the shard of the account's member: the lots of one contract against which the shard grants the hedge credit. It
+       precedes the return of the reserve that it frees. An account with lots on only one side has no confirmed lots. -->
+  <sbe:message name="PositionConfirmation" id="530" sinceVersion="5">
+    <field name="longLots" id="1" type="int64"/>
+    <field name="shortLots" id="2" type="int64"/>
+    <field name="withheldChange" id="3" type="int64" description="If complete, the change of the account's withheld credit"/>
+    <field name="carriedDeficit" id="4" type="int64" description="If complete, what the reserve lacks for the orders of release 0.4.0 or earlier"/>
+    <field name="account" id="5" type="int32"/>
+    <field name="contract" id="6" type="int32" description="-1 if no lots change"/>
+    <field name="epoch" id="7" type="int32"/>
+    <field name="replacesAll" id="8" type="Flag" description="TRUE if the account's earlier confirmed lots end with this message"/>
+    <field name="complete" id="9" type="Flag" description="FALSE if a further message of the same confirmation follows at once"/>
   </sbe:message>
 
   <!-- Gateway to every shard: an engine has become unresponsive, or the gateway has all of its reports again. -->
