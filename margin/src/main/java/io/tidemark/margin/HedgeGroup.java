@@ -4,7 +4,7 @@ package io.tidemark.margin;
  * Selects products of one account whose positions can offset each other: one product, and those that spreads link to it
  * through positions of opposite sides. The margin of a group does not depend on any other group. Not thread-safe.
  */
-final class HedgeGroup {
+public final class HedgeGroup {
     static final int NO_ENTRY = -1;
 
     private static final int LONG_SIDE = 1;
@@ -38,6 +38,14 @@ final class HedgeGroup {
         heldProducts = new int[count];
         products = new int[count];
         sides = new int[count];
+    }
+
+    /** Returns whether the account's positions in the products of {@code contract} and {@code otherContract} form one hedge. */
+    public static boolean areInOneHedge(
+            ReferenceData referenceData, PositionStore held, int account, int contract, int otherContract) {
+        var group = new HedgeGroup(referenceData.portfolioTerms);
+        group.indexPositions(held, account);
+        return group.selectGroup(contract) && group.containsContract(otherContract);
     }
 
     /** Starts on the positions of {@code account}. They must not change while its groups are in use. */

@@ -1,5 +1,7 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.Money;
+
 /**
  * Exact, allocation-free arithmetic for the margin rules. A <em>value</em> (of a lot or a profit) counts units
  * of 10<sup>-4</sup>. A lot value is whole cents, but a profit from release 0.1.0 may include a fraction of one.
@@ -19,6 +21,11 @@ public final class MarginMath {
     public static long multiplySaturated(long first, long second) {
         // Most factors fit in 31 bits, and multiplyHigh is not an intrinsic of the quick compiler.
         return (first | second) >>> 31 == 0 ? first * second : multiplyLargeSaturated(first, second);
+    }
+
+    /** Limits {@code cents} to just above any balance, so that a few such amounts can be added. */
+    public static long capCents(long cents) {
+        return Math.min(cents, Money.MAX_CENTS + 1);
     }
 
     /** Rounds a value toward negative infinity.  */

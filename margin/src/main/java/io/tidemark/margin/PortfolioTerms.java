@@ -46,6 +46,25 @@ final class PortfolioTerms {
         linkedProducts = toArrays(links);
     }
 
+    /**
+     * Writes the spreads between the first {@code productCount} of {@code heldProducts} to {@code result} in priority order, and returns
+     * their number. {@code indexesByProduct} is negative for every other product.
+     */
+    int findSpreads(int[] heldProducts, int productCount, int[] indexesByProduct, int[] result) {
+        int count = 0;
+        for (int index = 0; index < productCount; index++) {
+            for (int spread : firstLegSpreads[heldProducts[index]]) {
+                if (indexesByProduct[secondLegs[spread]] >= 0) {
+                    result[count++] = spread;
+                }
+            }
+        }
+        if (count > 1) {
+            Arrays.sort(result, 0, count);
+        }
+        return count;
+    }
+
     private static List<List<Integer>> createLists(int count) {
         return Stream.<List<Integer>>generate(ArrayList::new).limit(count).toList();
     }

@@ -96,19 +96,7 @@ final class ProductTotals {
 
     /** Must be called once after the last product is added. Until then, the requirement includes no credits. */
     void findSpreads() {
-        if (productCount < 2) {
-            return;
-        }
-        for (int index = 0; index < productCount; index++) {
-            for (int spread : terms.firstLegSpreads[products[index]]) {
-                if (indexesByProduct[terms.secondLegs[spread]] != ABSENT) {
-                    spreads[spreadCount++] = spread;
-                }
-            }
-        }
-        if (spreadCount > 1) {
-            Arrays.sort(spreads, 0, spreadCount);
-        }
+        spreadCount = productCount < 2 ? 0 : terms.findSpreads(products, productCount, indexesByProduct, spreads);
     }
 
     /** Replaces the totals of variant 0 of a product. Its gross margin is then unknown. */

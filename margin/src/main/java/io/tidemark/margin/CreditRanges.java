@@ -1,0 +1,306 @@
+package io.tidemark.margin;
+
+import static io.tidemark.margin.MarginMath.capCents;
+import static io.tidemark.margin.MarginMath.multiplySaturated;
+
+import io.tidemark.protocol.Money;
+import java.util.Arrays;
+
+/**
+ * Bounds the <em>hedge credit</em>, which is the gross margin less the requirement, that any fills of an account's orders can remove.
+ * It evaluates the requirement on ranges of lots, and holds at all margins within {@link MarginRanges}. A computation is {@link
+ * #loadPositions}, any number of {@link #addOrders} and {@link #addOrder}, and a {@code compute} method.
+ *
+ * <p>It takes time linear in the portfolio, and allocates nothing. Amounts are cents, and exceed {@link Money#MAX_CENTS} on
+ * overflow. Not thread-safe.
+ */
+public final class CreditRanges {
+    private static final int MAX_SPLIT_COUNT = 32;
+    private static final int ABSENT = -1;
+
+    private final MarginRanges margins;
+    private final PortfolioTerms terms;
+
+    // By product.
+    private final long[] minUnitMargins;
+    private final int[] indexes;
+
+    // By index, which numbers the account's products in the order of their addition.
+    private final int[] products;
+    private final ProductChange[] changes;
+    private int productCount;
+
+    /** The spreads between the first {@link #linkedCount} products, in priority order. */
+    private final int[] spreads;
+
+    private int spreadCount;
+    private int linkedCount;
+
+    // The parts of a bisection: the least and the most filled lots, and the reserve.
+    private final long[] minFills = new long[MAX_SPLIT_COUNT + 1];
+    private final long[] maxFills = new long[MAX_SPLIT_COUNT + 1];
+    private final long[] partReserves = new long[MAX_SPLIT_COUNT + 1];
+
+    private PositionStore held = new PositionStore();
+    private int account;
+
+    /** The margins and calendar charges of all held and opening lots. No sum overflows unless this exceeds {@link Money#MAX_CENTS}. */
+    private long totalCents;
+
+    private long maxCredit;
+    private long maxSpreadCredit;
+
+    public CreditRanges(MarginRanges margins) {
+        this.margins = margins;
+        terms = margins.referenceData.portfolioTerms;
+        int capacity = terms.calendarCharges.length;
+        minUnitMargins = new long[capacity];
+        indexes = new int[capacity];
+        Arrays.fill(indexes, ABSENT);
+        products = new int[capacity];
+        changes = new ProductChange[capacity];
+        Arrays.setAll(changes, index -> new ProductChange());
+        spreads = new int[terms.spreads.length];
+    }
+
+    /** Must follow each change of the margins. */
+    public void updateMargins() {
+        Arrays.fill(minUnitMargins, Bounds.MAX_LOT_VALUE_CENTS);
+        for (int contract = 0; contract < terms.products.length; contract++) {
+            if (!margins.referenceData.isExpired(contract)) {
+                int product = terms.products[contract];
+                minUnitMargins[product] =
+                        Math.min(minUnitMargins[product], margins.minMargins[contract] / terms.weights[contract]);
+            }
+        }
+    }
+
+    /** Starts a computation. The account's lots in {@code positions} must not change during it. */
+    public void loadPositions(PositionStore positions, int accountIndex) {
+        held = positions;
+        account = accountIndex;
+        while (productCount > 0) {
+            indexes[products[--productCount]] = ABSENT;
+        }
+        linkedCount = 0;
+        spreadCount = 0;
+        totalCents = 0;
+        for (int entry = 0; entry < held.getEntryCount(account); entry++) {
+            int contract = held.getEntryContract(account, entry);
+            long longLots = held.getEntryLongLots(account, entry);
+            long shortLots = held.getEntryShortLots(account, entry);
+            addToTotal(contract, longLots + shortLots);
+            getOrAddProduct(contract)
+                    .addHeldLots(
+                            longLots,
+                            shortLots,
+                            margins.minMargins[contract],
+                            margins.maxMargins[contract],
+                            terms.weights[contract]);
+        }
+        maxSpreadCredit = hasOverflow() ? totalCents : computeMaxSpreadCredit();
+        long credit = maxSpreadCredit;
+        for (int index = 0; index < productCount; index++) {
+            credit += changes[index].computeMaxCredit();
+        }
+        maxCredit = hasOverflow() ? totalCents : Math.max(0, credit);
+    }
+
+    /** Returns the greatest hedge credit of the positions. It is exact if their margins are known. */
+    public long getMaxCredit() {
+        return maxCredit;
+    }
+
+    /** Returns the part of {@link #getMaxCredit} that spreads earn. */
+    public long getMaxSpreadCredit() {
+        return maxSpreadCredit;
+    }
+
+    /** Adds an order for each side of the account's entries in {@code orderedLots}. */
+    public void addOrders(PositionStore orderedLots, boolean isOpening) {
+        for (int entry = 0; entry < orderedLots.getEntryCount(account); entry++) {
+            int contract = orderedLots.getEntryContract(account, entry);
+            addOrder(contract, /* isLong= */ true, isOpening, orderedLots.getEntryLongLots(account, entry));
+            addOrder(contract, /* isLong= */ false, isOpening, orderedLots.getEntryShortLots(account, entry));
+        }
+    }
+
+    /** Adds an order that opens or closes the side {@code isLong}. An order in an expired contract has no effect. */
+    public void addOrder(int contract, boolean isLong, boolean isOpening, long lots) {
+        if (lots > 0 && !margins.referenceData.isExpired(contract)) {
+            addToTotal(contract, isOpening ? lots : 0);
+            addFills(contract, isLong, isOpening, 0, lots, /* sign= */ 1);
+        }
+    }
+
+    /** Returns the most credit that any fills of the orders can remove. */
+    public long computeReserve() {
+        return hasOverflow() || maxCredit == 0 ? maxCredit : Math.max(0, Math.min(maxCredit, computeLoss()));
+    }
+
+    /**
+     * Like {@link #computeReserve}, but splits the filled quantity of one of the added orders, always in the part with the largest
+     * reserve. Each of its filled lots lowers the reserve by {@code retainedLotMargin}, up to its margin.
+     */
+    public long computeBisectedReserve(
+            int contract, boolean isLong, boolean isOpening, long lots, long retainedLotMargin) {
+        long reserve = computeReserve();
+        if (reserve == 0 || lots == 0 || hasOverflow() || margins.referenceData.isExpired(contract)) {
+            return reserve;
+        }
+        long lotCredit = Math.min(retainedLotMargin, margins.minMargins[contract]);
+        addFills(contract, isLong, isOpening, 0, lots, /* sign= */ -1);
+        minFills[0] = 0;
+        maxFills[0] = lots;
+        partReserves[0] = reserve;
+        int worst = 0;
+        for (int part = 1;
+                part <= MAX_SPLIT_COUNT && minFills[worst] < maxFills[worst] && partReserves[worst] > 0;
+                part++) {
+            maxFills[part] = maxFills[worst];
+            maxFills[worst] = (minFills[worst] + maxFills[worst]) / 2;
+            minFills[part] = maxFills[worst] + 1;
+            evaluatePart(worst, contract, isLong, isOpening, lotCredit);
+            evaluatePart(part, contract, isLong, isOpening, lotCredit);
+            for (int other = 0; other <= part; other++) {
+                worst = partReserves[other] > partReserves[worst] ? other : worst;
+            }
+        }
+        addFills(contract, isLong, isOpening, 0, lots, /* sign= */ 1);
+        return Math.max(0, Math.min(reserve, partReserves[worst]));
+    }
+
+    private void evaluatePart(int part, int contract, boolean isLong, boolean isOpening, long lotCredit) {
+        ProductChange change = getOrAddProduct(contract);
+        long weight = terms.weights[contract];
+        long netUnits = weight
+                * (held.getLots(account, contract, /* longSide= */ true)
+                        - held.getLots(account, contract, /* longSide= */ false));
+        long filledNetUnits = netUnits + weight * (isLong == isOpening ? minFills[part] : -minFills[part]);
+        change.changeNetUnits(netUnits, filledNetUnits);
+        addFills(contract, isLong, isOpening, minFills[part], maxFills[part], /* sign= */ 1);
+        partReserves[part] = Math.min(maxCredit, computeLoss()) - minFills[part] * lotCredit;
+        addFills(contract, isLong, isOpening, minFills[part], maxFills[part], /* sign= */ -1);
+        change.changeNetUnits(filledNetUnits, netUnits);
+    }
+
+    private void addFills(int contract, boolean isLong, boolean isOpening, long minLots, long maxLots, int sign) {
+        getOrAddProduct(contract)
+                .addChange(
+                        isLong,
+                        isOpening ? minLots : -maxLots,
+                        isOpening ? maxLots : -minLots,
+                        margins.minMargins[contract],
+                        margins.maxMargins[contract],
+                        terms.weights[contract],
+                        sign);
+    }
+
+    private long computeMaxSpreadCredit() {
+        startSpreads();
+        long credit = 0;
+        for (int position = 0; position < spreadCount; position++) {
+            Spread spread = terms.spreads[spreads[position]];
+            ProductChange legA = changes[indexes[spread.productA()]];
+            ProductChange legB = changes[indexes[spread.productB()]];
+            long count = consumeRemainders(spread, legA, legB);
+            credit += legA.computeMaxLegCredit(spread.creditRate(), count * spread.ratioA())
+                    + legB.computeMaxLegCredit(spread.creditRate(), count * spread.ratioB());
+        }
+        return credit;
+    }
+
+    /** Returns the bound of the loss, which can be negative if some fills are certain. */
+    private long computeLoss() {
+        startSpreads();
+        long loss = 0;
+        for (int index = 0; index < productCount; index++) {
+            loss += changes[index].computeLoss();
+        }
+        for (int position = 0; position < spreadCount; position++) {
+            Spread spread = terms.spreads[spreads[position]];
+            ProductChange legA = changes[indexes[spread.productA()]];
+            ProductChange legB = changes[indexes[spread.productB()]];
+            long count = consumeRemainders(spread, legA, legB);
+            long minCount = consumeRanges(spread, legA, legB);
+            loss += legA.computeLegLoss(spread.creditRate(), count * spread.ratioA(), minCount * spread.ratioA())
+                    + legB.computeLegLoss(spread.creditRate(), count * spread.ratioB(), minCount * spread.ratioB());
+        }
+        return loss;
+    }
+
+    /** Applies {@code spread} to the held lots, and returns its count. */
+    private static long consumeRemainders(Spread spread, ProductChange legA, ProductChange legB) {
+        long count = computeMinCount(spread, legA.remainder, legA.remainder, legB.remainder, legB.remainder);
+        legA.remainder -= Long.signum(legA.remainder) * count * spread.ratioA();
+        legB.remainder -= Long.signum(legB.remainder) * count * spread.ratioB();
+        return count;
+    }
+
+    /** Applies {@code spread} to the ranges of the remainders, and returns its least count. */
+    private static long consumeRanges(Spread spread, ProductChange legA, ProductChange legB) {
+        long minA = legA.minRemainder;
+        long maxA = legA.maxRemainder;
+        long minB = legB.minRemainder;
+        long maxB = legB.maxRemainder;
+        long count = computeMinCount(spread, minA, maxA, minB, maxB);
+        if (minA == maxA && minB == maxB) {
+            legA.minRemainder = minA - Long.signum(minA) * count * spread.ratioA();
+            legB.minRemainder = minB - Long.signum(minB) * count * spread.ratioB();
+            legA.maxRemainder = legA.minRemainder;
+            legB.maxRemainder = legB.minRemainder;
+        } else {
+            legA.minRemainder = -computeMaxRemainder(-minA, spread.ratioA(), -minB, spread.ratioB());
+            legB.minRemainder = -computeMaxRemainder(-minB, spread.ratioB(), -minA, spread.ratioA());
+            legA.maxRemainder = computeMaxRemainder(maxA, spread.ratioA(), maxB, spread.ratioB());
+            legB.maxRemainder = computeMaxRemainder(maxB, spread.ratioB(), maxA, spread.ratioA());
+        }
+        return count;
+    }
+
+    private static long computeMinCount(Spread spread, long minA, long maxA, long minB, long maxB) {
+        if (minA > 0 && maxB < 0) {
+            return Math.min(minA / spread.ratioA(), -maxB / spread.ratioB());
+        }
+        return maxA < 0 && minB > 0 ? Math.min(-maxA / spread.ratioA(), minB / spread.ratioB()) : 0;
+    }
+
+    /** A spread moves a remainder toward 0: a positive one at least, and a negative one at most, as far as the other leg allows. */
+    private static long computeMaxRemainder(long max, long ratio, long otherMax, long otherRatio) {
+        if (max <= 0 ? otherMax <= 0 : otherMax >= 0) {
+            return max;
+        }
+        long units = capCents(multiplySaturated(Math.abs(otherMax) / otherRatio, ratio));
+        return max <= 0 ? Math.min(0, max + units) : Math.max(max - units, Math.min(max, ratio - 1));
+    }
+
+    private void startSpreads() {
+        if (linkedCount < productCount && productCount > 1) {
+            linkedCount = productCount;
+            spreadCount = terms.findSpreads(products, productCount, indexes, spreads);
+        }
+        for (int index = 0; spreadCount > 0 && index < productCount; index++) {
+            changes[index].resetRemainders();
+        }
+    }
+
+    private ProductChange getOrAddProduct(int contract) {
+        int product = terms.products[contract];
+        if (indexes[product] == ABSENT) {
+            indexes[product] = productCount;
+            products[productCount] = product;
+            changes[productCount++].clearLots(terms.calendarCharges[product], minUnitMargins[product]);
+        }
+        return changes[indexes[product]];
+    }
+
+    private void addToTotal(int contract, long lots) {
+        long lotCents = margins.maxMargins[contract]
+                + terms.weights[contract] * terms.calendarCharges[terms.products[contract]];
+        totalCents = capCents(totalCents + capCents(multiplySaturated(lots, lotCents)));
+    }
+
+    private boolean hasOverflow() {
+        return totalCents > Money.MAX_CENTS;
+    }
+}

@@ -1,0 +1,217 @@
+package io.tidemark.margin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Prices;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Compares each reserve with the enumeration of all partial fills, for random spreads, weights, calendar charges and marks. */
+class ReserveBoundsPropertyTest {
+    private static final int TRIAL_COUNT = Integer.getInteger("seedCount", 6_000);
+    private static final int ACCOUNT = 0;
+    private static final long TICK = Prices.parse("1");
+
+    /** By the number of orders, which bounds the number of combinations of fills. */
+    private static final int[] MAX_ORDER_LOTS = {0, 200, 20, 7, 4, 2};
+
+    private record LiveOrder(int contract, boolean isLong, boolean isOpening, int lots) {}
+
+    private static final class Trial {
+        final SplittableRandom random;
+        final ReferenceData data;
+        final PortfolioCalculator portfolio;
+        final MarginRanges margins;
+        final CreditRanges ranges;
+        final LinearBounds linear;
+        final PositionStore held = new PositionStore();
+        final PositionStore closing = new PositionStore();
+        final PositionStore opening = new PositionStore();
+        final List<LiveOrder> orders = new ArrayList<>();
+        final List<Integer> staleContracts = new ArrayList<>();
+
+        Trial(int seed, int orderCount, int maxStaleCount) {
+            random = new SplittableRandom(seed);
+            data = drawReferenceData();
+            portfolio = new PortfolioCalculator(data);
+            margins = new MarginRanges(data);
+            ranges = new CreditRanges(margins);
+            linear = new LinearBounds(margins);
+            int markRange = drawElement(0, 3, 45);
+            int maxLots = drawElement(4, 25, 300);
+            for (int contract = 0; contract < data.getContractCount(); contract++) {
+                long mark = TICK * (100 + random.nextInt(-markRange, markRange + 1));
+                portfolio.setMark(contract, mark);
+                margins.setPrices(contract, mark, mark);
+                for (boolean isLong : new boolean[] {true, false}) {
+                    boolean isMainSide = isLong == (data.getContract(contract).product() % 2 == 0);
+                    if (random.nextInt(10) < (isMainSide ? 7 : 3)) {
+                        held.addLots(ACCOUNT, contract, isLong, random.nextInt(1, maxLots + 1));
+                    }
+                }
+            }
+            for (int count = 0; count < maxStaleCount; count++) {
+                staleContracts.add(random.nextInt(data.getContractCount()));
+                margins.setPrices(staleContracts.get(count), 90 * TICK, 110 * TICK);
+            }
+            ranges.updateMargins();
+            linear.updateBounds();
+            while (orders.size() < orderCount) {
+                drawOrder(MAX_ORDER_LOTS[orderCount]);
+            }
+            ranges.loadPositions(held, ACCOUNT);
+            ranges.addOrders(closing, /* isOpening= */ false);
+            ranges.addOrders(opening, /* isOpening= */ true);
+        }
+
+        long computeLinearReserve() {
+            long sum = linear.sumBounds(closing, false, ACCOUNT) + linear.sumBounds(opening, true, ACCOUNT);
+            return sum == 0 ? 0 : sum + linear.computeSlack(held, ACCOUNT, ranges.getMaxSpreadCredit());
+        }
+
+        /** Bisects the first order. */
+        long computeBisectedReserve(long retainedLotMargin) {
+            LiveOrder order = orders.get(0);
+            return ranges.computeBisectedReserve(
+                    order.contract(), order.isLong(), order.isOpening(), order.lots(), retainedLotMargin);
+        }
+
+        long getRetainedLotMargin() {
+            LiveOrder order = orders.get(0);
+            return order.isOpening() ? 0 : portfolio.getLotMargin(order.contract());
+        }
+
+        /** Returns the largest loss of credit at the current marks, less {@code retainedLotMargin} for each filled lot of the first order. */
+        long computeExactReserve(long retainedLotMargin) {
+            return portfolio.computeOffsetMargin(held, ACCOUNT) - findLeastCredit(0, retainedLotMargin);
+        }
+
+        private long findLeastCredit(int index, long retainedLotMargin) {
+            if (index == orders.size()) {
+                return portfolio.computeOffsetMargin(held, ACCOUNT);
+            }
+            LiveOrder order = orders.get(index);
+            long least = Long.MAX_VALUE;
+            for (int lots = 0; lots <= order.lots(); lots++) {
+                int change = order.isOpening() ? lots : -lots;
+                held.addLots(ACCOUNT, order.contract(), order.isLong(), change);
+                least = Math.min(least, findLeastCredit(index + 1, 0) + lots * retainedLotMargin);
+                held.addLots(ACCOUNT, order.contract(), order.isLong(), -change);
+            }
+            return least;
+        }
+
+        private void drawOrder(int maxLots) {
+            int contract = random.nextInt(data.getContractCount());
+            boolean isLong = random.nextBoolean();
+            boolean isOpening = random.nextBoolean();
+            long freeLots = held.getLots(ACCOUNT, contract, isLong) - closing.getLots(ACCOUNT, contract, isLong);
+            int lots = (int) Math.min(random.nextInt(1, maxLots + 1), isOpening ? maxLots : freeLots);
+            if (lots > 0) {
+                orders.add(new LiveOrder(contract, isLong, isOpening, lots));
+                (isOpening ? opening : closing).addLots(ACCOUNT, contract, isLong, lots);
+            }
+        }
+
+        private ReferenceData drawReferenceData() {
+            ReferenceDataBuilder builder = ReferenceData.builder();
+            int productCount = random.nextInt(1, 7);
+            int maxRatio = drawElement(1, 3, 20);
+            for (int product = 0; product < productCount; product++) {
+                String name = "P" + product;
+                int multiplier = random.nextInt(1, 50);
+                builder.addProduct(
+                        name, "0.1", String.valueOf(multiplier * drawElement(0, 1, 1, 30)), 1_000_000, 1_000_000);
+                for (int month = random.nextInt(3); month >= 0; month--) {
+                    int weight = drawElement(1, 1, 3, 10);
+                    String lotMultiplier = String.valueOf(multiplier * weight);
+                    builder.addContract(name + "M" + month, name, 0, lotMultiplier, "1", "100", "50", "150", "0", weight);
+                }
+                for (int link = random.nextInt(3); link > 0 && product > 0; link--) {
+                    builder.addSpread(
+                            "P" + (random.nextBoolean() ? product - 1 : random.nextInt(product)),
+                            random.nextInt(1, maxRatio + 1),
+                            name,
+                            random.nextInt(1, maxRatio + 1),
+                            "0." + random.nextInt(10, 100));
+                }
+            }
+            return builder.addMember("M", "0").addAccount("A", "M", 0, "").build();
+        }
+
+        private int drawElement(int... values) {
+            return values[random.nextInt(values.length)];
+        }
+    }
+
+    @Test
+    void creditIsExactAtKnownMarksAndNeedsNoReserveWithoutOrders() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, /* orderCount= */ 0, /* maxStaleCount= */ 0);
+            assertThat(trial.ranges.getMaxCredit())
+                    .as("seed %d", seed)
+                    .isEqualTo(trial.portfolio.computeOffsetMargin(trial.held, ACCOUNT));
+            assertThat(new Trial(seed, 0, seed % 3).ranges.computeReserve())
+                    .as("seed %d", seed)
+                    .isZero();
+        }
+    }
+
+    @Test
+    void eachReserveCoversAllFills() {
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, 1 + seed % 5, /* maxStaleCount= */ 0);
+            assertReservesCover(trial, trial.getRetainedLotMargin(), seed);
+        }
+    }
+
+    @Test
+    void eachReserveCoversAllFillsAtAllMarksOfStaleContracts() {
+        for (int seed = 0; seed < TRIAL_COUNT / 3; seed++) {
+            var trial = new Trial(seed, 1 + seed % 5, 1 + seed % 4);
+            long retainedLotMargin = trial.getRetainedLotMargin();
+            int staleCount = trial.staleContracts.size();
+            // All corners, and as many random points.
+            for (int point = 0; point < 2 << staleCount; point++) {
+                for (int index = 0; index < staleCount; index++) {
+                    int price = point >> staleCount > 0 ? trial.random.nextInt(90, 111) : 90 + 20 * (point >> index & 1);
+                    trial.portfolio.setMark(trial.staleContracts.get(index), price * TICK);
+                }
+                assertThat(trial.ranges.getMaxCredit())
+                        .as("seed %d", seed)
+                        .isGreaterThanOrEqualTo(trial.portfolio.computeOffsetMargin(trial.held, ACCOUNT));
+                assertReservesCover(trial, retainedLotMargin, seed);
+            }
+        }
+    }
+
+    @Test
+    void bisectionIsExactForMostSingleOrders() {
+        int inexactCount = 0;
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, /* orderCount= */ 1, /* maxStaleCount= */ 0);
+            long retainedLotMargin = trial.getRetainedLotMargin();
+            boolean isExact =
+                    trial.computeBisectedReserve(retainedLotMargin) == trial.computeExactReserve(retainedLotMargin);
+            inexactCount += isExact ? 0 : 1;
+        }
+
+        assertThat(inexactCount).isLessThan(TRIAL_COUNT * 3 / 100);
+    }
+
+    private static void assertReservesCover(Trial trial, long retainedLotMargin, int seed) {
+        long exactReserve = trial.computeExactReserve(/* retainedLotMargin= */ 0);
+        assertThat(trial.computeLinearReserve()).as("linear, seed %d", seed).isGreaterThanOrEqualTo(exactReserve);
+        long rangeReserve = trial.ranges.computeReserve();
+        assertThat(rangeReserve).as("range, seed %d", seed).isBetween(exactReserve, trial.ranges.getMaxCredit());
+        long releasedLotMargin = Math.min(retainedLotMargin, trial.getRetainedLotMargin());
+        assertThat(trial.computeBisectedReserve(retainedLotMargin))
+                .as("bisected, seed %d", seed)
+                .isBetween(trial.computeExactReserve(releasedLotMargin), rangeReserve);
+        assertThat(trial.ranges.computeReserve())
+                .as("range after a bisection, seed %d", seed)
+                .isEqualTo(rangeReserve);
+    }
+}
