@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between clients and nodes. Money is in cents, prices in units of 1e-9. Template ids are below 100. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="io.tidemark.protocol.wire" id="1" version="4" byteOrder="littleEndian">
+                   package="io.tidemark.protocol.wire" id="1" version="5" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
 
   <!-- Followed in its frame by requests, whose ids are firstRequestId, firstRequestId + 1 and so on. A group

@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages on the channels between groups. Template ids start at 100, so they are unique across both schemas. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="io.tidemark.protocol.wire" id="2" version="4" byteOrder="littleEndian">
+                   package="io.tidemark.protocol.wire" id="2" version="5" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
 
   <!-- Gateway to engine: an order. It is accepted already if gatewayQuantity covers it. Otherwise a LotsReserved or

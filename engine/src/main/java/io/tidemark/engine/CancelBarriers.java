@@ -95,11 +95,9 @@ final class CancelBarriers {
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(
                 input, () -> scopes.put(new CancelScope(input.readInt(), input.readInt()), input.readBoolean()));
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> {
-                var scope = new CancelScope(input.readInt(), input.readInt());
-                Snapshots.readEach(input, () -> addRetraction(scope, input.readLong(), input.readLong()));
-            });
-        }
+        Snapshots.readEach(input, () -> {
+            var scope = new CancelScope(input.readInt(), input.readInt());
+            Snapshots.readEach(input, () -> addRetraction(scope, input.readLong(), input.readLong()));
+        });
     }
 }

@@ -113,8 +113,6 @@ final class DayCloser {
         for (int gateway = 0; gateway < closedDaysByGateway.length; gateway++) {
             closedDaysByGateway[gateway] = input.readInt();
         }
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readBits(input, unpricedContracts);
-        }
+        Snapshots.readBits(input, unpricedContracts);
     }
 }

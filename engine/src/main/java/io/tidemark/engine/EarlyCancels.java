@@ -40,10 +40,8 @@ final class EarlyCancels {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            for (NavigableSet<Long> keys : keysByGateway) {
-                Snapshots.readEach(input, () -> keys.add(input.readLong()));
-            }
+        for (NavigableSet<Long> keys : keysByGateway) {
+            Snapshots.readEach(input, () -> keys.add(input.readLong()));
         }
     }
 }

@@ -255,7 +255,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     @Override
     public void onUpgrade(int sourceVersion) {
-        marks.onUpgrade();
+        if (sourceVersion < 4) {
+            marks.onUpgrade();
+        }
     }
 
     @Override
@@ -420,8 +422,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     @Override
-    public void readSnapshot(DataInput snapshot) throws IOException {
-        DataInput input = Snapshots.openState(snapshot, "engine snapshot");
+    public void readSnapshot(DataInput input) throws IOException {
+        Snapshots.checkVersion(input, "engine snapshot", Snapshots.STATE_VERSION);
         for (int gateway = 0; gateway < firstUnfencedEpoch.length; gateway++) {
             firstUnfencedEpoch[gateway] = input.readInt();
         }

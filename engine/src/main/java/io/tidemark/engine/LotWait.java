@@ -73,7 +73,7 @@ final class LotWait {
                         input.readLong(),
                         input.readLong(),
                         input.readBoolean(),
-                        Snapshots.getVersion(input) >= 4 && input.readBoolean(),
+                        input.readBoolean(),
                         Reason.get(input.readShort()))));
     }
 }

@@ -222,10 +222,8 @@ final class MarkFeed {
         Snapshots.readLongs(input, firstUnsentStamps);
         Snapshots.readBits(input, unsentProducts);
         Snapshots.readBits(input, skippedGroups);
-        if (Snapshots.getVersion(input) >= 4) {
-            nextRelayNs = input.readLong();
-            skippedRanges.readSnapshot(input);
-        }
+        nextRelayNs = input.readLong();
+        skippedRanges.readSnapshot(input);
     }
 
     /** An engine may still hear this one, and would then notice no loss. So it gets one notice. */

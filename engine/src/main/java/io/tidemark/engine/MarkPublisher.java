@@ -418,9 +418,7 @@ final class MarkPublisher {
         Snapshots.readLongs(input, openInterests);
         recount.readSnapshot(input);
         sync.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readLongs(input, missingSampleLots);
-        }
+        Snapshots.readLongs(input, missingSampleLots);
     }
 
     private void requestSamples() {

@@ -131,19 +131,17 @@ final class MarkSync {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            for (BitSet groups : List.of(waitingGateways, awaitedEngineGroups, awaitedShardGroups)) {
-                Snapshots.readBits(input, groups);
-            }
-            syncId = input.readLong();
-            relayTimeNs = input.readLong();
-            expiryNs = input.readLong();
-            hasAskedShards = input.readBoolean();
-            isInProgress = input.readBoolean();
-            hasLostPeer = input.readBoolean();
-            skipCheckNs = input.readLong();
-            hasRecentSkipNotice = input.readBoolean();
+        for (BitSet groups : List.of(waitingGateways, awaitedEngineGroups, awaitedShardGroups)) {
+            Snapshots.readBits(input, groups);
         }
+        syncId = input.readLong();
+        relayTimeNs = input.readLong();
+        expiryNs = input.readLong();
+        hasAskedShards = input.readBoolean();
+        isInProgress = input.readBoolean();
+        hasLostPeer = input.readBoolean();
+        skipCheckNs = input.readLong();
+        hasRecentSkipNotice = input.readBoolean();
     }
 
     /** A peer skips this engine for as long as it hears nothing from it, so the response to its notice stays unacknowledged. */

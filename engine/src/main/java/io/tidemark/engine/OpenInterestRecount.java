@@ -62,12 +62,10 @@ final class OpenInterestRecount {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            awaitedShardCount = input.readInt();
-            longErrors = new long[input.readInt()];
-            shortErrors = longErrors.clone();
-            Snapshots.readLongs(input, longErrors);
-            Snapshots.readLongs(input, shortErrors);
-        }
+        awaitedShardCount = input.readInt();
+        longErrors = new long[input.readInt()];
+        shortErrors = longErrors.clone();
+        Snapshots.readLongs(input, longErrors);
+        Snapshots.readLongs(input, shortErrors);
     }
 }

@@ -197,25 +197,19 @@ final class Loan {
             loan.grantedTotal = input.readLong();
             loan.returnedTotal = input.readLong();
             loan.denialThreshold = input.readLong();
-            loan.allocationNumber = readNumber(input);
-            loan.lastCutNumber = readNumber(input);
+            loan.allocationNumber = input.readLong();
+            loan.lastCutNumber = input.readLong();
             loan.returnDueSinceNs = input.readLong();
-            loan.awaitedNumber = readNumber(input);
+            loan.awaitedNumber = input.readLong();
             loan.isFenced = input.readBoolean();
             loan.provisional = input.readLong();
             loan.demand = input.readLong();
-            if (Snapshots.getVersion(input) >= 4) {
-                loan.reportedUncollectedTotal = input.readLong();
-                loan.releasedUncollectedTotal = input.readLong();
-                loan.estimateBound = input.readLong();
-                loan.freezeTotals = new long[input.readUnsignedShort()];
-                Snapshots.readLongs(input, loan.freezeTotals);
-            }
+            loan.reportedUncollectedTotal = input.readLong();
+            loan.releasedUncollectedTotal = input.readLong();
+            loan.estimateBound = input.readLong();
+            loan.freezeTotals = new long[input.readUnsignedShort()];
+            Snapshots.readLongs(input, loan.freezeTotals);
         }
         return loan;
-    }
-
-    private static long readNumber(DataInput input) throws IOException {
-        return Snapshots.getVersion(input) >= 4 ? input.readLong() : input.readInt();
     }
 }

@@ -376,16 +376,12 @@ public final class Pool {
         pool.capacityTarget = input.readLong();
         pool.settledTarget = input.readLong();
         pool.hold = input.readLong();
-        pool.withheld = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
-        pool.blocked = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        pool.withheld = input.readLong();
+        pool.blocked = input.readLong();
         pool.claimSize = input.readLong();
         pool.lastReleaseTimeNs = input.readLong();
         pool.exhaustedUntilNs = input.readLong();
         pool.denialCount = input.readInt();
-        if (!ResourceIds.isFunds(resource)) {
-            // Release 0.1.0 remembered the denials of limits too.
-            pool.loans.forEach(loan -> pool.setDenialThreshold(loan, Loan.NO_DENIAL));
-        }
         pool.isRestoreDue = input.readBoolean();
         Snapshots.readEach(input, () -> {
             Loan loan = Objects.requireNonNull(pool.findLoan(input.readInt(), input.readInt()));

@@ -305,7 +305,7 @@ public final class Slice {
         slice.firstDemandWindow = input.readLong();
         slice.reportedDemand = input.readLong();
         slice.isReportDue = input.readBoolean();
-        if (Snapshots.getVersion(input) >= 4 && input.readBoolean()) {
+        if (input.readBoolean()) {
             slice.lentElsewhere = input.readLong();
             slice.denialRequestTimeNs = input.readLong();
             slice.recheckChargeEndNs = input.readLong();
@@ -315,11 +315,9 @@ public final class Slice {
             slice.isProvisionalReported = input.readBoolean();
             slice.returning = input.readLong();
             slice.isReturnDue = input.readBoolean();
-            if (Snapshots.getVersion(input) >= 4) {
-                slice.uncollectedTotal = input.readLong();
-                slice.estimate = input.readLong();
-                slice.reportedEstimate = input.readLong();
-            }
+            slice.uncollectedTotal = input.readLong();
+            slice.estimate = input.readLong();
+            slice.reportedEstimate = input.readLong();
         }
         return slice;
     }

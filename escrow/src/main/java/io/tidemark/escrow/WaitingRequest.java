@@ -1,6 +1,5 @@
 package io.tidemark.escrow;
 
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -61,7 +60,7 @@ final class WaitingRequest {
         claimAgeNs = snapshot.readLong();
         refillTimeNs = snapshot.readLong();
         isAnswered = snapshot.readBoolean();
-        isDenialDeferred = Snapshots.getVersion(snapshot) >= 4 && snapshot.readBoolean();
+        isDenialDeferred = snapshot.readBoolean();
     }
 
     /** Returns the sum of the grants that the holder had not received when it asked. */

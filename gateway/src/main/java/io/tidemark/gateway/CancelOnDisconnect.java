@@ -127,9 +127,7 @@ final class CancelOnDisconnect {
             clients.keySet().forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
         }
         nextExpiryNs = input.readLong();
-        if (Snapshots.getVersion(input) >= 4) {
-            lastWaitTimeNs = input.readLong();
-        }
+        lastWaitTimeNs = input.readLong();
     }
 
     private void expireMissingClients(long nowNs) {

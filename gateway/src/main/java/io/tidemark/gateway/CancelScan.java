@@ -54,15 +54,13 @@ final class CancelScan {
         public void readSnapshot(DataInput input) throws IOException {
             selections.readSnapshot(input);
             Snapshots.readEach(input, () -> keyBoundsByClient.put(input.readLong(), input.readLong()));
-            if (Snapshots.getVersion(input) >= 4) {
-                Snapshots.readEach(input, () -> enablingClients.add(input.readLong()));
-                Snapshots.readEach(input, () -> massCancelNumbers.add(input.readLong()));
-                Snapshots.readEach(input, () -> {
-                    var engineGroups = new BitSet();
-                    engineGroupsByMember.put(input.readInt(), engineGroups);
-                    Snapshots.readEach(input, () -> engineGroups.set(input.readInt()));
-                });
-            }
+            Snapshots.readEach(input, () -> enablingClients.add(input.readLong()));
+            Snapshots.readEach(input, () -> massCancelNumbers.add(input.readLong()));
+            Snapshots.readEach(input, () -> {
+                var engineGroups = new BitSet();
+                engineGroupsByMember.put(input.readInt(), engineGroups);
+                Snapshots.readEach(input, () -> engineGroups.set(input.readInt()));
+            });
         }
     }
 

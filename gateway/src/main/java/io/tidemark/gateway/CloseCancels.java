@@ -122,19 +122,17 @@ final class CloseCancels {
     }
 
     void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> {
-                var review = new Review(accounts.getAccount(input.readInt()));
-                Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
-                review.keptOrders = new LiveOrders(
-                        PositionStore.readFrom(input), PositionStore.readFrom(input), new UnfrozenLosses());
-                review.keptOrders.losses().readAccount(review.account.index, input);
-                review.maxCents = input.readLong();
-                review.reason = Reason.get(input.readShort());
-                review.isRepeatDue = input.readBoolean();
-                reviews.add(review);
-            });
-        }
+        Snapshots.readEach(input, () -> {
+            var review = new Review(accounts.getAccount(input.readInt()));
+            Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
+            review.keptOrders =
+                    new LiveOrders(PositionStore.readFrom(input), PositionStore.readFrom(input), new UnfrozenLosses());
+            review.keptOrders.losses().readAccount(review.account.index, input);
+            review.maxCents = input.readLong();
+            review.reason = Reason.get(input.readShort());
+            review.isRepeatDue = input.readBoolean();
+            reviews.add(review);
+        });
     }
 
     private void startReview(Review review) {

@@ -486,13 +486,11 @@ final class CloseReserves {
             account.closeReserve = input.readLong();
             account.claimedCloseReserve = input.readLong();
             account.closeReserveEpoch = input.readInt();
-            if (Snapshots.getVersion(input) >= 4) {
-                account.requestedReserve = input.readLong();
-                account.unfundedReserve = input.readLong();
-                account.revokedReserve = input.readLong();
-                account.reserveDeadlineNs = input.readLong();
-                account.followsEarlierRequest = input.readBoolean();
-            }
+            account.requestedReserve = input.readLong();
+            account.unfundedReserve = input.readLong();
+            account.revokedReserve = input.readLong();
+            account.reserveDeadlineNs = input.readLong();
+            account.followsEarlierRequest = input.readBoolean();
         });
         exits.readSnapshot(input, accounts);
         searches.readSnapshot(input, accounts);

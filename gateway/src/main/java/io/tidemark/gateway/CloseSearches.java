@@ -129,8 +129,8 @@ final class CloseSearches {
             account.unfundedSlack = input.readLong();
             account.liveCloseBound = input.readLong();
             account.filledCloseBound = input.readLong();
-            account.maxReserve = Snapshots.getVersion(input) >= 4 ? input.readLong() : Long.MAX_VALUE;
-            account.countedEstimate = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+            account.maxReserve = input.readLong();
+            account.countedEstimate = input.readLong();
             addScheduledAccount(account);
         });
     }

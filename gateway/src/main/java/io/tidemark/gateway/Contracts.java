@@ -11,7 +11,6 @@ import io.tidemark.margin.settings.EarlyMessages;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
@@ -178,7 +177,7 @@ final class Contracts {
         applySettings();
         for (int contract = 0; contract < contractCount; contract++) {
             setMark(contract, input.readLong());
-            portfolio.setPeakLotMargin(contract, Snapshots.getVersion(input) >= 4 ? input.readLong() : 0);
+            portfolio.setPeakLotMargin(contract, input.readLong());
         }
         earlyMarks.readSnapshot(input);
     }

@@ -194,10 +194,8 @@ final class CreditCheck {
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> membersInMarginCall.set(input.readInt()));
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readBits(input, suspendedAccounts);
-            Snapshots.readBits(input, cancelledAccounts);
-        }
+        Snapshots.readBits(input, suspendedAccounts);
+        Snapshots.readBits(input, cancelledAccounts);
     }
 
     private Reason waitForLeases(Request request, AccountState account) {

@@ -9,7 +9,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Tells a shard how much of each member's loan can have filled on the engines whose feeds are stale there. */
 final class EngineExposures {
@@ -49,13 +48,8 @@ final class EngineExposures {
     /** {@code orders} must be restored first. */
     void readSnapshot(DataInput input, OrderTable orders) throws IOException {
         for (GatewayMember member : accounts.getMembers()) {
-            if (Snapshots.getVersion(input) >= 4) {
-                Snapshots.readLongs(input, member.lastTradeIds);
-                Snapshots.readLongs(input, member.freezeTotals);
-            } else {
-                // Fills may be in transit until the shard has a trade id of the engine.
-                Arrays.fill(member.lastTradeIds, 1);
-            }
+            Snapshots.readLongs(input, member.lastTradeIds);
+            Snapshots.readLongs(input, member.freezeTotals);
         }
         for (Order order : orders.listOrders()) {
             accounts.getAccount(order.account)

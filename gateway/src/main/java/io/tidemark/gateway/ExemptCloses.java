@@ -1,8 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.protocol.base.Snapshots;
-import java.io.DataInput;
-
 /**
  * Follows the closes that were entered or replaced during an exemption, and so secured no loss. After a revocation, {@link CancelScan}
  * cancels each whose loss needs funds.
@@ -47,13 +44,10 @@ final class ExemptCloses {
     }
 
     /** Counts the closes of the restored {@code orders}. The exemptions must be restored first. */
-    void restoreCounts(DataInput snapshot, OrderTable orders) {
+    void restoreCounts(OrderTable orders) {
         for (Order order : orders.listOrders()) {
             AccountState account = accounts.getAccount(order.account);
             account.member.exemptCloseCount += order.isExempt ? 1 : 0;
-            if (Snapshots.getVersion(snapshot) < 4) {
-                onVersionAdded(order, account);
-            }
         }
     }
 

@@ -88,10 +88,8 @@ final class FillAcks {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            unsentLots.readFrom(input);
-            Snapshots.readEach(input, () -> accounts.getAccount(input.readInt()).unsentFrozen = input.readLong());
-        }
+        unsentLots.readFrom(input);
+        Snapshots.readEach(input, () -> accounts.getAccount(input.readInt()).unsentFrozen = input.readLong());
     }
 
     private void sendUnsentLots(int account, int contract, boolean isLong, long lots) {

@@ -501,8 +501,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     }
 
     @Override
-    public void readSnapshot(DataInput snapshot) throws IOException {
-        DataInput input = Snapshots.openState(snapshot, "gateway snapshot");
+    public void readSnapshot(DataInput input) throws IOException {
+        Snapshots.checkVersion(input, "gateway snapshot", Snapshots.STATE_VERSION);
         settings.readSnapshot(input);
         holder.readSnapshot(input);
         deduplicator.readSnapshot(input);
@@ -519,8 +519,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
         reserves.readSnapshot(input);
-        lifecycle.restoreReservedLots(input);
-        exemptCloses.restoreCounts(input, orders);
+        lifecycle.restoreReservedLots();
+        exemptCloses.restoreCounts(orders);
         closeCancels.readSnapshot(input, accounts);
         reserveReviews.readSnapshot(input);
         fillAcks.readSnapshot(input);

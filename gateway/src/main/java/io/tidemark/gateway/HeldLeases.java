@@ -208,10 +208,8 @@ final class HeldLeases {
         }
         isEpochConfirmed = input.readBoolean();
         uptime.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readLongs(input, grantRequestNs);
-            Snapshots.readLongs(input, grantArrivalNs);
-        }
+        Snapshots.readLongs(input, grantRequestNs);
+        Snapshots.readLongs(input, grantArrivalNs);
     }
 
     private void dropAll() {

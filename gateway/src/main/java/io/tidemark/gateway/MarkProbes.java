@@ -166,16 +166,14 @@ final class MarkProbes {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            nextProbeNs = input.readLong();
-            Snapshots.readBits(input, awaitedGroups);
-            Snapshots.readBits(input, unreachableGroups);
-            Snapshots.readLongs(input, requestTimesNs);
-            Snapshots.readLongs(input, probePositions);
-            Snapshots.readLongs(input, acknowledgedTimesNs);
-            leaderChangeNs = input.readLong();
-        }
-        hasHadLeader = Snapshots.getVersion(input) < 4 || input.readBoolean();
+        nextProbeNs = input.readLong();
+        Snapshots.readBits(input, awaitedGroups);
+        Snapshots.readBits(input, unreachableGroups);
+        Snapshots.readLongs(input, requestTimesNs);
+        Snapshots.readLongs(input, probePositions);
+        Snapshots.readLongs(input, acknowledgedTimesNs);
+        leaderChangeNs = input.readLong();
+        hasHadLeader = input.readBoolean();
     }
 
     /** Tells the shards whether acknowledgements of the engine's fills can be expected. */

@@ -119,9 +119,6 @@ final class MassCancelConfirmations {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) < 4) {
-            return;
-        }
         lastNumber = input.readLong();
         Snapshots.readEach(
                 input,

@@ -3,7 +3,6 @@ package io.tidemark.gateway;
 import io.tidemark.gateway.fix.GatewayLookup;
 import io.tidemark.margin.LiveOrders;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -287,10 +286,10 @@ final class Order implements GatewayLookup.OrderState {
         isUndecided = input.readBoolean();
         requestId = isUndecided ? input.readLong() : 0;
         securesLoss = input.readBoolean();
-        isExempt = Snapshots.getVersion(input) >= 4 && input.readBoolean();
-        wasCreditUnavailable = Snapshots.getVersion(input) >= 4 && input.readBoolean();
-        reservedOpeningLots = Snapshots.getVersion(input) >= 4 ? input.readInt() : 0;
-        unfrozenLotLoss = Snapshots.getVersion(input) >= 4 && !isOpening ? input.readLong() : 0;
+        isExempt = input.readBoolean();
+        wasCreditUnavailable = input.readBoolean();
+        reservedOpeningLots = input.readInt();
+        unfrozenLotLoss = isOpening ? 0 : input.readLong();
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

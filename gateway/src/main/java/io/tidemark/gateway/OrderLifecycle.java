@@ -5,14 +5,12 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.Reason;
-import java.io.DataInput;
 
 /** Every change to a live order, from its departure for the engine to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
@@ -324,29 +322,10 @@ final class OrderLifecycle {
     }
 
     /** Makes the close reserves count the unfrozen losses of the restored orders. The marks must be restored first. */
-    void restoreReservedLots(DataInput snapshot) {
+    void restoreReservedLots() {
         for (Order order : orders.listOrders()) {
-            if (Snapshots.getVersion(snapshot) < 4) {
-                upgradeOrder(order);
-            }
             exposure.computeFigures(order);
             positions.setUnfrozenLoss(order, exposure.getMaxUnfrozenLotLoss(), exposure.getUnfrozenLossLots());
-        }
-    }
-
-    /** Release 0.3.0 counted no opening lots, and recorded no unfrozen losses. Those are taken at the current mark. */
-    private void upgradeOrder(Order order) {
-        positions.addOpeningLots(order, exposure.computeFigures(order).getLots(/* isOpening= */ true));
-        if (order.isOpening) {
-            return;
-        }
-        order.unfrozenLotLoss =
-                reserves.computeMaxUnfrozenLoss(order.contract, !order.isBuy, order.price, order.lotMargin);
-        for (UnconfirmedRequest version = order.firstPending; version != null; version = version.next) {
-            if (version.kind == UnconfirmedRequest.Kind.AMENDMENT && !version.isOpening) {
-                version.unfrozenLotLoss =
-                        reserves.computeMaxUnfrozenLoss(order.contract, !order.isBuy, version.price, version.lotMargin);
-            }
         }
     }
 

@@ -1,7 +1,6 @@
 package io.tidemark.gateway;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -137,9 +136,9 @@ final class Request {
         hasWaitedForLedger = input.readBoolean();
         stepDenial = Reason.get(input.readShort());
         claimedCents = input.readLong();
-        deniedCents = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
-        isReserveEstimated = Snapshots.getVersion(input) >= 4 && input.readBoolean();
-        permitDeadlineNs = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        deniedCents = input.readLong();
+        isReserveEstimated = input.readBoolean();
+        permitDeadlineNs = input.readLong();
         contract = input.readInt();
         if (!isReplace) {
             isBuy = input.readBoolean();

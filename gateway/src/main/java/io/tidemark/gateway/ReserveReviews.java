@@ -180,12 +180,6 @@ final class ReserveReviews {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) < 4) {
-            // The reserves of release 0.3.0 may be too low.
-            nextAccountIndex = 0;
-            isUpgradePass = true;
-            return;
-        }
         passTimeNs = input.readLong();
         nextAccountIndex = input.readInt();
         isUpgradePass = input.readBoolean();

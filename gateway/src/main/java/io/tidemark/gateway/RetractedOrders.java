@@ -71,14 +71,12 @@ final class RetractedOrders {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
+        Snapshots.readEach(input, () -> {
+            int member = input.readInt();
             Snapshots.readEach(input, () -> {
-                int member = input.readInt();
-                Snapshots.readEach(input, () -> {
-                    long clientId = input.readLong();
-                    Snapshots.readEach(input, () -> addRetraction(member, clientId, input.readInt(), input.readLong()));
-                });
+                long clientId = input.readLong();
+                Snapshots.readEach(input, () -> addRetraction(member, clientId, input.readInt(), input.readLong()));
             });
-        }
+        });
     }
 }

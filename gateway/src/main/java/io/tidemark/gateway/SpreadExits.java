@@ -209,12 +209,8 @@ final class SpreadExits {
             exit.lossCents = input.readLong();
             exit.singleLotCents = input.readLong();
             exit.isLastStepLong = input.readBoolean();
-            if (Snapshots.getVersion(input) >= 4) {
-                exit.stepContract = input.readInt();
-                exit.isStepLong = input.readBoolean();
-            } else {
-                findStepLeg(account, exit);
-            }
+            exit.stepContract = input.readInt();
+            exit.isStepLong = input.readBoolean();
         });
     }
 
@@ -274,19 +270,6 @@ final class SpreadExits {
         return positions.getClosingLots().getLots(account.index, exit.stepContract, exit.isStepLong) == 0
                 ? 0
                 : computeStepCents(account, exit.stepContract, exit.isStepLong);
-    }
-
-    /** Release 0.3.0 did not record the leg of a step. This takes a hedged one with a live close on the last step's side. */
-    private void findStepLeg(AccountState account, Exit exit) {
-        PositionStore closing = positions.getClosingLots();
-        exit.isStepLong = exit.isLastStepLong;
-        for (int entry = 0; entry < closing.getEntryCount(account.index); entry++) {
-            int contract = closing.getEntryContract(account.index, entry);
-            if (closing.getLots(account.index, contract, exit.isStepLong) > 0
-                    && contracts.getCloseCalculator().isHedged(positions.getHeldLots(), account.index, contract)) {
-                exit.stepContract = contract;
-            }
-        }
     }
 
     private long computeStepCents(AccountState account, int contract, boolean isLong) {

@@ -98,9 +98,7 @@ final class StepPermits {
         Snapshots.readBits(input, requestedPermits);
         Snapshots.readBits(input, heldPermits);
         Snapshots.readBits(input, refusedPermits);
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> stepLosses.put(input.readInt(), input.readLong()));
-        }
+        Snapshots.readEach(input, () -> stepLosses.put(input.readInt(), input.readLong()));
     }
 
     private int getShardGroup(int member) {

@@ -4,7 +4,6 @@ import io.tidemark.margin.LotChanges;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -60,9 +59,7 @@ final class UnchargedFills {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            filledLots.readFrom(input);
-        }
+        filledLots.readFrom(input);
     }
 
     /** An expiry or the fill of a fenced close may have removed the opened lots. */

@@ -124,8 +124,8 @@ final class UnconfirmedRequests {
             pending.gatewayQuantity = input.readInt();
             pending.provisionalCents = input.readLong();
             pending.isOpening = input.readBoolean();
-            pending.isConditional = Snapshots.getVersion(input) >= 4 && input.readBoolean();
-            pending.unfrozenLotLoss = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+            pending.isConditional = input.readBoolean();
+            pending.unfrozenLotLoss = input.readLong();
         });
     }
 

@@ -194,11 +194,7 @@ final class ChangeLog {
                 input,
                 () -> putMark(input.readLong(), new MarkRecord(input.readUTF(), input.readInt(), input.readLong())));
         lastTimeUs = input.readLong();
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> markKeys.addLast(input.readUTF()));
-        } else {
-            shard.settings.getTokenRegistry().recordInheritedTokens(lastTimeUs);
-        }
+        Snapshots.readEach(input, () -> markKeys.addLast(input.readUTF()));
         otherKeys.addAll(commandsByKey.keySet());
         otherKeys.removeAll(Set.copyOf(markKeys));
     }

@@ -72,12 +72,10 @@ final class CommandedMarks implements MarkSource {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(
-                    input,
-                    () -> anchorsByContract.put(
-                            input.readInt(), createAnchor(input.readInt(), input.readLong(), input.readLong())));
-        }
+        Snapshots.readEach(
+                input,
+                () -> anchorsByContract.put(
+                        input.readInt(), createAnchor(input.readInt(), input.readLong(), input.readLong())));
     }
 
     /** The engine's stamp will be later than {@code commandStamp}, so its anchor is newer than this one. */

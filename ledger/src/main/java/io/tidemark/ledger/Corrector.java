@@ -304,10 +304,8 @@ final class Corrector {
         noticeVersion = input.readLong();
         noticeWallTimeUs = input.readLong();
         noticeArrivalNs = input.readLong();
-        completedValuation = Snapshots.getVersion(input) >= 4
-                ? Valuation.readSnapshot(input, shard.getReferenceData(), readVersions)
-                : passValuation;
-        termsVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        completedValuation = Valuation.readSnapshot(input, shard.getReferenceData(), readVersions);
+        termsVersion = input.readLong();
     }
 
     /** An entry that leaves work requests the next at once, so the interval between the two measures a commit. */

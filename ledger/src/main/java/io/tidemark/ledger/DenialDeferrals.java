@@ -100,8 +100,6 @@ final class DenialDeferrals {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> requestTimesNs.put(input.readInt(), input.readLong()));
-        }
+        Snapshots.readEach(input, () -> requestTimesNs.put(input.readInt(), input.readLong()));
     }
 }

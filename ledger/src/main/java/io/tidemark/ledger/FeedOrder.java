@@ -117,14 +117,12 @@ final class FeedOrder {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            for (Feed feed : feedsByEngine) {
-                feed.sinceAnsweredProbe = readRanges(input);
-                feed.sinceOutstandingProbe = readRanges(input);
-            }
-            maxClockLeadUs = input.readLong();
-            oldestStamp = input.readLong();
+        for (Feed feed : feedsByEngine) {
+            feed.sinceAnsweredProbe = readRanges(input);
+            feed.sinceOutstandingProbe = readRanges(input);
         }
+        maxClockLeadUs = input.readLong();
+        oldestStamp = input.readLong();
     }
 
     private void observeStamp(long stamp) {

@@ -189,9 +189,7 @@ final class FundsMonitor {
         Snapshots.readEach(
                 input,
                 () -> getOrAddShortfall(members.getMember(input.readInt())).readSnapshot(input));
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> earlierMarginRates.put(input.readInt(), input.readLong()));
-        }
+        Snapshots.readEach(input, () -> earlierMarginRates.put(input.readInt(), input.readLong()));
     }
 
     /**

@@ -259,19 +259,17 @@ final class GatewayPositions {
     /** The lender must be restored first. */
     void readSnapshot(DataInput input) throws IOException {
         updateEpochs();
-        if (Snapshots.getVersion(input) >= 4) {
-            lotDifferences.readFrom(input);
-            Snapshots.readEach(input, () -> {
-                FillDifference difference = FillDifference.readSnapshot(input);
-                differencesByAccount.put(difference.account, difference);
-            });
-            Snapshots.readBits(input, hedgedAccounts);
-            for (BitSet engines : unreachableEngines) {
-                Snapshots.readBits(input, engines);
-            }
-            suspensions.readSnapshot(input);
-            overdueCheckTimeNs = input.readLong();
+        lotDifferences.readFrom(input);
+        Snapshots.readEach(input, () -> {
+            FillDifference difference = FillDifference.readSnapshot(input);
+            differencesByAccount.put(difference.account, difference);
+        });
+        Snapshots.readBits(input, hedgedAccounts);
+        for (BitSet engines : unreachableEngines) {
+            Snapshots.readBits(input, engines);
         }
+        suspensions.readSnapshot(input);
+        overdueCheckTimeNs = input.readLong();
         gatewayTerms.readSnapshot(input, shard.getReferenceData().getSpreads().size());
     }
 

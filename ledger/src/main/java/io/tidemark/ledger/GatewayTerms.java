@@ -152,22 +152,20 @@ final class GatewayTerms {
     /** A snapshot before version 4 has nothing to read, and each gateway gets {@code spreadCount}. */
     void readSnapshot(DataInput input, int spreadCount) throws IOException {
         Arrays.fill(spreadCounts, spreadCount);
-        if (Snapshots.getVersion(input) >= 4) {
-            for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
-                spreadCounts[gateway] = input.readInt();
-            }
-            lastChangeNumber = input.readLong();
-            lastChangeTimeNs = input.readLong();
-            Snapshots.readBits(input, lateGateways);
-            Snapshots.readLongs(input, earlyChangeNumbers);
-            Snapshots.readLongs(input, earlyAckTimesNs);
-            Snapshots.readEach(input, () -> {
-                var reduction = new Reduction(
-                        input.readLong(), input.readBoolean(), input.readInt(), input.readLong(), new BitSet());
-                Snapshots.readBits(input, reduction.pendingGateways());
-                reductions.add(reduction);
-            });
+        for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
+            spreadCounts[gateway] = input.readInt();
         }
+        lastChangeNumber = input.readLong();
+        lastChangeTimeNs = input.readLong();
+        Snapshots.readBits(input, lateGateways);
+        Snapshots.readLongs(input, earlyChangeNumbers);
+        Snapshots.readLongs(input, earlyAckTimesNs);
+        Snapshots.readEach(input, () -> {
+            var reduction = new Reduction(
+                    input.readLong(), input.readBoolean(), input.readInt(), input.readLong(), new BitSet());
+            Snapshots.readBits(input, reduction.pendingGateways());
+            reductions.add(reduction);
+        });
         Arrays.setAll(terms, this::computeTerms);
     }
 

@@ -288,7 +288,7 @@ final class GrantedLeases {
             gateway.requestTimeNs = input.readLong();
             gateway.leaseEndNs = input.readLong();
             gateway.fenceTimeNs = input.readLong();
-            gateway.restartCount = Snapshots.getVersion(input) >= 4 ? input.readInt() : 0;
+            gateway.restartCount = input.readInt();
         }
     }
 

@@ -75,9 +75,7 @@ final class GrantedStepPermits {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> stepLosses.put(input.readInt(), input.readLong()));
-        }
+        Snapshots.readEach(input, () -> stepLosses.put(input.readInt(), input.readLong()));
         Snapshots.readEach(input, () -> {
             int member = input.readInt();
             Permit permit = new Permit(input.readInt(), new BitSet());

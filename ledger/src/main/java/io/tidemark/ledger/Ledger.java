@@ -184,11 +184,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement.fractions.onLeaderChange();
     }
 
-    @Override
-    public void onUpgrade(int sourceVersion) {
-        settlement.onUpgrade();
-    }
-
     /** Applies a {@code LoggedTransfer}, a {@code LoggedCommand} or a part of one, as {@code AdminCodec} encodes them, or a checkpoint. */
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
@@ -429,8 +424,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
-    public void readSnapshot(DataInput snapshot) throws IOException {
-        DataInput input = Snapshots.openState(snapshot, "ledger snapshot");
+    public void readSnapshot(DataInput input) throws IOException {
+        Snapshots.checkVersion(input, "ledger snapshot", Snapshots.STATE_VERSION);
         Map<Long, Valuation> readVersions = new HashMap<>();
         shard.readSnapshot(input);
         marks.readSnapshot(input);

@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -109,7 +108,7 @@ final class LedgerMember {
         withdrawals = input.readLong();
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
-        denialVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        denialVersion = input.readLong();
         unconfirmedGains.readSnapshot(input, referenceData.getContractCount(), valuation.version);
     }
 }

@@ -280,20 +280,10 @@ final class Marks {
         calculator.readSnapshot(input, shard.getReferenceData());
         Snapshots.readLongs(input, anchorVersions);
         Snapshots.readLongs(input, latestAnchorVersions);
-        if (Snapshots.getVersion(input) >= 4) {
-            for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices, largeMoveVersions)) {
-                Snapshots.readLongs(input, values);
-            }
-            missed.readSnapshot(input);
-            relay.readSnapshot(input);
-            return;
+        for (long[] values : List.of(impliedPrices, lowestPrices, highestPrices, largeMoveVersions)) {
+            Snapshots.readLongs(input, values);
         }
-        // Release 0.3.0 did not record the range, so it is the widest possible until the next anchor.
-        for (int contract = 0; contract < prices.length; contract++) {
-            long anchorPrice = events.getAnchor(contract).price();
-            impliedPrices[contract] = calculator.computeLeadAverage(contract);
-            lowestPrices[contract] = Math.min(Math.min(anchorPrice, prices[contract]), getLowerBound(contract));
-            highestPrices[contract] = Math.max(Math.max(anchorPrice, prices[contract]), getUpperBound(contract));
-        }
+        missed.readSnapshot(input);
+        relay.readSnapshot(input);
     }
 }

@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.admin.LedgerRequest;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.FractionCollectionDecoder;
 import io.tidemark.protocol.wire.FractionCollectionEncoder;
 import io.tidemark.protocol.wire.ProfitFractionEncoder;
@@ -39,10 +38,6 @@ final class ProfitFractions {
         }
     }
 
-    void requireCollection() {
-        isCollecting = !members.listMembers().isEmpty();
-    }
-
     boolean isCollecting() {
         return isCollecting;
     }
@@ -63,7 +58,7 @@ final class ProfitFractions {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        isCollecting = Snapshots.getVersion(input) >= 4 && input.readBoolean();
+        isCollecting = input.readBoolean();
     }
 
     private void advanceCollection(long amount, int originShard, int visitedCount) {

@@ -119,12 +119,10 @@ final class ReportedExposures {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readLongs(input, lastTradeIds);
-            for (int gateway = 0; gateway < currentReports.length; gateway++) {
-                currentReports[gateway].readSnapshot(input);
-                awaitedReports[gateway].readSnapshot(input);
-            }
+        Snapshots.readLongs(input, lastTradeIds);
+        for (int gateway = 0; gateway < currentReports.length; gateway++) {
+            currentReports[gateway].readSnapshot(input);
+            awaitedReports[gateway].readSnapshot(input);
         }
     }
 

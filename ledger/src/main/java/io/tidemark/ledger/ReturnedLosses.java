@@ -63,13 +63,10 @@ final class ReturnedLosses {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readLongs(input, lastTradeIds);
-            for (NavigableMap<Long, Loss> lossesByTradeId : losses) {
-                Snapshots.readEach(
-                        input,
-                        () -> lossesByTradeId.put(input.readLong(), new Loss(input.readInt(), input.readLong())));
-            }
+        Snapshots.readLongs(input, lastTradeIds);
+        for (NavigableMap<Long, Loss> lossesByTradeId : losses) {
+            Snapshots.readEach(
+                    input, () -> lossesByTradeId.put(input.readLong(), new Loss(input.readInt(), input.readLong())));
         }
     }
 

@@ -74,12 +74,6 @@ final class Settlement {
         fractions.carryFractions(/* receivedAmount= */ 0);
     }
 
-    void onUpgrade() {
-        if (isClosing) {
-            fractions.requireCollection();
-        }
-    }
-
     void onDayClosed(DayClosedDecoder message) {
         Invariant.check(
                 isClosing && message.tradingDay() == tradingDay, "shards close a day before engines", tradingDay);

@@ -213,15 +213,9 @@ final class UnconfirmedGains {
             entry.oldestAnchorVersion = input.readLong();
             entry.tradeId = input.readLong();
             entry.gain.readSnapshot(input);
-            if (Snapshots.getVersion(input) >= 4) {
-                Snapshots.readBits(input, entry.filledContracts);
-                entry.missedGains.readSnapshot(input);
-                entry.laterFillGain.readSnapshot(input);
-            } else {
-                entry.filledContracts.set(0, contractCount);
-                // Release 0.3.0 kept an anchor that had confirmed nothing for a later revaluation.
-                entry.confirmedVersion = Math.max(entry.confirmedVersion, valuationVersion);
-            }
+            Snapshots.readBits(input, entry.filledContracts);
+            entry.missedGains.readSnapshot(input);
+            entry.laterFillGain.readSnapshot(input);
         });
     }
 

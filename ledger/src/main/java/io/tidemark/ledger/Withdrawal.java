@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.HoldStatus;
 import io.tidemark.escrow.Pool;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -109,7 +108,7 @@ final class Withdrawal {
         withdrawal.phase = Phase.valueOf(input.readUTF());
         withdrawal.coveredTimeNs = input.readLong();
         withdrawal.holdLimit = input.readLong();
-        withdrawal.areFeedsCurrent = Snapshots.getVersion(input) >= 4 && input.readBoolean();
+        withdrawal.areFeedsCurrent = input.readBoolean();
         return withdrawal;
     }
 

@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,9 +117,27 @@ class ProfitFractionsTest {
 
     private static void upgradeShards(TestCluster cluster) {
         for (int shard = 0; shard < cluster.layout.shardCount(); shard++) {
-            cluster.changeLedger(shard, ledger -> ledger.onUpgrade(/* sourceVersion= */ 1));
+            cluster.changeLedger(shard, ProfitFractionsTest::requireCollection);
             cluster.changeLeader(cluster.layout.getShardGroup(shard));
         }
+    }
+
+    /** Leaves the state that the frozen release 0.4.0 converts from an earlier one's interrupted settlement. */
+    private static void requireCollection(Ledger ledger) {
+        Settlement settlement = readField(ledger, "settlement", Settlement.class);
+        boolean isCollecting = readField(settlement, "isClosing", Boolean.class)
+                && !ledger.getMembers().listMembers().isEmpty();
+        try {
+            readField(settlement, "fractions", ProfitFractions.class)
+                    .readSnapshot(
+                            new DataInputStream(new ByteArrayInputStream(new byte[] {(byte) (isCollecting ? 1 : 0)})));
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    private static <T> T readField(Object owner, String name, Class<T> type) {
+        return FieldSupport.extraction().fieldValue(name, type, owner);
     }
 
     private static void addFractions(TestExchange exchange, long profit) {

@@ -8,16 +8,8 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInput;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -531,38 +523,6 @@ class UnconfirmedGainsTest {
         sendTrade("C", "L", "FRONT", 1_000, "90");
 
         assertWithheld("0");
-    }
-
-    @Test
-    void markThatConfirmedNothingInThePreviousReleaseDoesNotConfirmALaterClose() throws IOException {
-        market.executeTrade("L", "M", "BACK", Effect.CLOSE, 1, "100");
-        market.openLots("FRONT", 1_000, "90");
-        market.completeCommand(createMark("BACK", "90"));
-        var bytes = new ByteArrayOutputStream();
-        var output = new DataOutputStream(bytes);
-        output.writeByte(3);
-        // Version 3 has one product, with index 0, two versions that precede the mark, and no trade id.
-        output.writeInt(1);
-        output.writeInt(0);
-        Snapshots.writeLongs(output, 0, 0, -1);
-        new WideSum().writeSnapshot(output);
-        market.cluster.changeLedger(
-                0, ledger -> restoreGains(ledger.getMembers().getMember(0), bytes.toByteArray()));
-
-        market.executeTrade("L", "M", "FRONT", Effect.CLOSE, 1, "100");
-        market.openLots("FRONT", 1_000, "91");
-
-        assertWithheld("100");
-    }
-
-    private static void restoreGains(LedgerMember member, byte[] snapshot) {
-        member.unconfirmedGains.confirmAll();
-        try {
-            DataInput input = Snapshots.openState(new DataInputStream(new ByteArrayInputStream(snapshot)), "gains");
-            member.unconfirmedGains.readSnapshot(input, /* contractCount= */ 3, member.valuation.version);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private void reverseFallAfterAnUnreportedFill(Duration delay) {

@@ -341,10 +341,6 @@ public final class MarkEvents {
     void readSnapshot(DataInput input) throws IOException {
         outdatedLeadWindows.set(0, leads.length);
         Arrays.setAll(contractEvents, contract -> new ContractEvents());
-        if (Snapshots.getVersion(input) < 4) {
-            readVersion3Snapshot(input);
-            return;
-        }
         Snapshots.readLongs(input, latestStamps);
         Snapshots.readLongs(input, baseLots);
         for (int contract = 0; contract < anchors.length; contract++) {
@@ -352,58 +348,6 @@ public final class MarkEvents {
             contractEvents[contract].readSnapshot(input);
         }
         IntStream.range(0, leads.length).forEach(this::selectLead);
-    }
-
-    /** Release 0.3.0 judged every trade by the latest lead and open interest, so the trades get those and no mark changes. */
-    private void readVersion3Snapshot(DataInput input) throws IOException {
-        long[] prices = new long[anchors.length];
-        long[] days = prices.clone();
-        long[] stamps = prices.clone();
-        long[] openInterests = prices.clone();
-        for (long[] values : List.of(prices, days, stamps, latestStamps, baseLots, openInterests)) {
-            Snapshots.readLongs(input, values);
-        }
-        TradeWindow.Trade[][] trades = new TradeWindow.Trade[anchors.length][];
-        for (int contract = 0; contract < anchors.length; contract++) {
-            anchors[contract] = new Anchor(
-                    (int) days[contract],
-                    stamps[contract],
-                    stamps[contract],
-                    prices[contract],
-                    openInterests[contract]);
-            trades[contract] = new TradeWindow.Trade[input.readInt()];
-            for (int index = 0; index < trades[contract].length; index++) {
-                trades[contract][index] = readVersion3Trade(input, contract);
-            }
-        }
-        // The latest trades decide the leads.
-        Arrays.stream(trades).filter(rows -> rows.length > 0).forEach(rows -> addTrade(rows[rows.length - 1], 0));
-        IntStream.range(0, leads.length).forEach(this::selectLead);
-        int[] latestLeads = leads.clone();
-        for (int contract = 0; contract < anchors.length; contract++) {
-            long openInterest = getOpenInterest(contract);
-            clearTrades(contract);
-            contractEvents[contract].isProvisional = trades[contract].length > 0;
-            for (TradeWindow.Trade trade : trades[contract]) {
-                trade.openInterest = openInterest;
-                trade.limitVersion = latestLeads[products[contract]] == contract ? 0 : NOT_LEAD;
-                addTrade(trade, 0);
-            }
-        }
-        leads = latestLeads;
-    }
-
-    private static TradeWindow.Trade readVersion3Trade(DataInput input, int contract) throws IOException {
-        var trade = new TradeWindow.Trade();
-        trade.contract = contract;
-        trade.limitVersion = NOT_LEAD;
-        trade.closedDay = (int) input.readLong();
-        trade.stamp = input.readLong();
-        trade.price = input.readLong();
-        trade.quantity = (int) input.readLong();
-        trade.openInterest = input.readLong();
-        trade.impliedPrice = input.readLong();
-        return trade;
     }
 
     private void recordLevels(int contract, long previousLots, long lots, long stamp, long price) {

@@ -101,9 +101,6 @@ final class MarkTerms {
 
     void readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
         beginDay(referenceData);
-        if (Snapshots.getVersion(input) < 4) {
-            return;
-        }
         Snapshots.readLongs(input, limitVersions);
         expiredContracts.clear();
         Snapshots.readBits(input, expiredContracts);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Prices;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -129,11 +128,9 @@ class DelayedFeedPropertyTest {
 
     private static MarkCalculator restoreSnapshot(MarkCalculator source) throws IOException {
         var bytes = new ByteArrayOutputStream();
-        bytes.write(Snapshots.STATE_VERSION);
         source.writeSnapshot(new DataOutputStream(bytes));
         var restored = new MarkCalculator(new Exchange(DATA));
-        restored.readSnapshot(
-                Snapshots.openState(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), "marks"), DATA);
+        restored.readSnapshot(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())), DATA);
         return restored;
     }
 

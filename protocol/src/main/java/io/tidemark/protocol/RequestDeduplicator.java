@@ -174,16 +174,14 @@ public final class RequestDeduplicator {
 
     public void readSnapshot(DataInput input) throws IOException {
         useCount = input.readLong();
-        evictionCount = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        evictionCount = input.readLong();
         Snapshots.readEach(input, () -> {
             Client client = new Client(input.readLong(), input.readInt(), input.readLong(), input.readLong());
-            client.hasSession = Snapshots.getVersion(input) >= 4 && input.readBoolean();
+            client.hasSession = input.readBoolean();
             clients.put(KeyedHash.mixValue(client.clientId), client);
         });
-        if (Snapshots.getVersion(input) >= 4) {
-            results.readSnapshot(input);
-            Snapshots.readEach(input, () -> evictionPositionsByMember.put(input.readInt(), input.readLong()));
-        }
+        results.readSnapshot(input);
+        Snapshots.readEach(input, () -> evictionPositionsByMember.put(input.readInt(), input.readLong()));
     }
 
     private Client getOrAddClient(long clientId, int member) {

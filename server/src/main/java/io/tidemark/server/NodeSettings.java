@@ -37,7 +37,7 @@ import java.util.List;
 public record NodeSettings(Topology topology, ReplicaDefinition node, int lostReplica) {
 
     /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
-    static final int STATE_MACHINE_VERSION = 5;
+    static final int STATE_MACHINE_VERSION = 6;
 
     /** Entries are spaced evenly, so a command waits for a twelfth of a commit on average (journal/thread-placement.md). */
     private static final int PIPELINE_DEPTH = 6;

@@ -22,6 +22,7 @@ import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.replication.Outbox;
+import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
 import io.tidemark.upgrade.PreviousReleases;
@@ -52,6 +53,7 @@ class UpgradedOrderTest {
 
     private final Exchange exchange = createExchange();
     private final Set<Integer> sentTemplateIds = new HashSet<>();
+    private PredecessorFactory predecessors;
     private StateMachine previousGateway;
     private long lastRequestId;
 
@@ -59,9 +61,9 @@ class UpgradedOrderTest {
     void startPreviousRelease(@TempDir Path directory) throws IOException {
         Path exchangeFile = directory.resolve("exchange.bin");
         exchange.writeBinaryFile(exchangeFile);
-        previousGateway = new PreviousReleases(exchangeFile, LAYOUT, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS)
-                .createFactory(0)
-                .createPredecessor(3, new ChannelState(LAYOUT.getGroupCount()));
+        predecessors =
+                new PreviousReleases(exchangeFile, LAYOUT, AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS).createFactory(0);
+        previousGateway = predecessors.createPredecessor(3, new ChannelState(LAYOUT.getGroupCount()));
         byte[] grant = Messages.encode(
                 new LeaseGrantEncoder(), lease -> lease.requestTimeNs(1).epoch(0));
         previousGateway.beginEntry(1, 0);
@@ -135,6 +137,10 @@ class UpgradedOrderTest {
     private Gateway upgradeGateway() throws IOException {
         var snapshot = new ByteArrayOutputStream();
         previousGateway.writeSnapshot(new DataOutputStream(snapshot));
+        StateMachine nextRelease = predecessors.createPredecessor(4, new ChannelState(LAYOUT.getGroupCount()));
+        nextRelease.readSnapshot(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
+        snapshot.reset();
+        predecessors.writeCurrentSnapshot(nextRelease, new DataOutputStream(snapshot));
         AllocationPolicy policy = AllocationPolicy.createDefault();
         var gateway = new Gateway(
                 0,

@@ -15,7 +15,8 @@ import org.agrona.LangUtil;
 public enum FrozenRelease {
     V0_1_0(/* formatVersion= */ 1, /* stateMachineVersion= */ 2, "escrow.DemandWeightedPolicy"),
     V0_2_0(/* formatVersion= */ 2, /* stateMachineVersion= */ 3, "escrow.AllocationPolicy"),
-    V0_3_0(/* formatVersion= */ 3, /* stateMachineVersion= */ 4, "escrow.AllocationPolicy");
+    V0_3_0(/* formatVersion= */ 3, /* stateMachineVersion= */ 4, "escrow.AllocationPolicy"),
+    V0_4_0(/* formatVersion= */ 4, /* stateMachineVersion= */ 5, "escrow.AllocationPolicy");
 
     private final int formatVersion;
     private final int stateMachineVersion;

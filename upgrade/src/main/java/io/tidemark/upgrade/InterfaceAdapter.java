@@ -38,6 +38,11 @@ final class InterfaceAdapter implements InvocationHandler {
                 type.getClassLoader(), new Class<?>[] {type}, new InterfaceAdapter(type, target, targetType)));
     }
 
+    /** Returns the object behind a result of {@link #createProxy}. */
+    static Object getTarget(Object proxy) {
+        return ((InterfaceAdapter) Proxy.getInvocationHandler(proxy)).target;
+    }
+
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
         Method targetMethod = targetMethods.get(method);

@@ -1,9 +1,17 @@
 package io.tidemark.upgrade;
 
+import io.tidemark.frozen.v040.engine.Engine;
+import io.tidemark.frozen.v040.engine.EngineImporter;
+import io.tidemark.frozen.v040.gateway.Gateway;
+import io.tidemark.frozen.v040.gateway.GatewayImporter;
+import io.tidemark.frozen.v040.ledger.Ledger;
+import io.tidemark.frozen.v040.ledger.LedgerImporter;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.StateMachine;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
 import java.util.EnumMap;
@@ -36,8 +44,22 @@ public final class PreviousReleases {
 
     /** Returns the factory of {@code group}. If that is a gateway, its events go to {@code events}. */
     public PredecessorFactory createFactory(int group, EventSink events) {
-        return (version, outbox) ->
-                createStateMachine(FrozenRelease.findRelease(version).orElseThrow(), group, outbox, events);
+        return new PredecessorFactory() {
+            @Override
+            public StateMachine createPredecessor(int version, Outbox outbox) {
+                return createStateMachine(FrozenRelease.findRelease(version).orElseThrow(), group, outbox, events);
+            }
+
+            @Override
+            public void writeCurrentSnapshot(StateMachine predecessor, DataOutput output) throws IOException {
+                Object frozen = InterfaceAdapter.getTarget(predecessor);
+                switch (layout.getRole(group)) {
+                    case GATEWAY -> GatewayImporter.writeSnapshot((Gateway) frozen, output);
+                    case ENGINE -> EngineImporter.writeSnapshot((Engine) frozen, output);
+                    case LEDGER -> LedgerImporter.writeSnapshot((Ledger) frozen, output);
+                }
+            }
+        };
     }
 
     private StateMachine createStateMachine(FrozenRelease release, int group, Outbox outbox, EventSink events) {

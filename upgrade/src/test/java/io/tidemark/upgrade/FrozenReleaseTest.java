@@ -1,11 +1,7 @@
 package io.tidemark.upgrade;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.admin.AdminJson;
-import io.tidemark.protocol.admin.Change;
-import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.replication.Outbox;
@@ -52,21 +48,6 @@ class FrozenReleaseTest {
             assertThat(actual.isResponsive(0)).isEqualTo(expected.isResponsive(0));
             assertThat(actual.isFull(0)).isEqualTo(expected.isFull(0));
         }
-    }
-
-    @Test
-    void newResultFieldIsRemovedForEarlierClientsAndIgnoredByTheCurrentOne() {
-        var request = new LedgerRequest.GetChange("key");
-        var change = new Change(1, "actor", "key", "description", Change.Status.COMPLETED, "");
-        byte[] result = AdminJson.write(change);
-        byte[] extendedResult =
-                new String(result, UTF_8).replace("{", "{\"new_field\":1,").getBytes(UTF_8);
-
-        for (int version = 1; version < LogonDecoder.SCHEMA_VERSION; version++) {
-            assertThat(PreviousResults.removeNewFields(version, AdminJson.write(request), extendedResult))
-                    .isEqualTo(result);
-        }
-        assertThat(AdminJson.readResult(extendedResult, request)).isEqualTo(change);
     }
 
     private static List<String> listSignatures(Class<?> type) {

@@ -1,6 +1,5 @@
 package io.tidemark.gateway.fix;
 
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -115,12 +114,10 @@ final class Delivery {
         logoutConnectionId = input.readLong();
         lastFillSeqNum = input.readLong();
         isNewConnection = input.readBoolean();
-        if (Snapshots.getVersion(input) >= 4) {
-            firstUnsentSeqNum = input.readLong();
-            isAwaitingFirstMessage = input.readBoolean();
-            needsRenumbering = input.readBoolean();
-            minLogonSeqNum = input.readLong();
-            skipsConfirmedReports = input.readBoolean();
-        }
+        firstUnsentSeqNum = input.readLong();
+        isAwaitingFirstMessage = input.readBoolean();
+        needsRenumbering = input.readBoolean();
+        minLogonSeqNum = input.readLong();
+        skipsConfirmedReports = input.readBoolean();
     }
 }

@@ -6,7 +6,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** The replicated state of one FIX session. It outlives connections and leaders. */
 final class FixSession {
@@ -177,30 +176,13 @@ final class FixSession {
         session.lastSendingTimeUs = input.readLong();
         session.resendCutoffTimeUs = input.readLong();
         session.history.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 4) {
-            session.appliedRequests.readSnapshot(input);
-            session.maxUntimedRequestTimeUs = input.readLong();
-            session.untimedRequestTimeAtLogonUs = input.readLong();
-            session.knownOutageCount = input.readLong();
-            Snapshots.readEach(
-                    input,
-                    () -> session.massCancels.put(input.readLong(), new MassCancel(input.readUTF(), input.readChar())));
-        } else if (session.lastSendingTimeUs == 0) {
-            // The session has received nothing since version 2.
-            session.maxUntimedRequestTimeUs = Long.MAX_VALUE;
-        } else {
-            // Version 3 has whole seconds.
-            session.appliedRequests.mergedTimeUs = getEndOfSecondUs(session.lastSendingTimeUs);
-            session.lastSendingTimeUs = TimeUnit.SECONDS.toMicros(session.lastSendingTimeUs);
-            // A cutoff of 0 is the missing time of version 2.
-            session.resendCutoffTimeUs = session.resendCutoffTimeUs == 0
-                    ? session.appliedRequests.mergedTimeUs
-                    : getEndOfSecondUs(session.resendCutoffTimeUs);
-        }
+        session.appliedRequests.readSnapshot(input);
+        session.maxUntimedRequestTimeUs = input.readLong();
+        session.untimedRequestTimeAtLogonUs = input.readLong();
+        session.knownOutageCount = input.readLong();
+        Snapshots.readEach(
+                input,
+                () -> session.massCancels.put(input.readLong(), new MassCancel(input.readUTF(), input.readChar())));
         return session;
-    }
-
-    private static long getEndOfSecondUs(long epochSecond) {
-        return epochSecond == NO_TIME ? NO_TIME : TimeUnit.SECONDS.toMicros(epochSecond + 1) - 1;
     }
 }

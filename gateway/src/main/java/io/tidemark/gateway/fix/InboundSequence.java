@@ -121,10 +121,8 @@ final class InboundSequence {
     void readSnapshot(DataInput input) throws IOException {
         expectedSeqNum = input.readLong();
         gapEndSeqNum = input.readLong();
-        if (Snapshots.getVersion(input) >= 4) {
-            progressSeqNum = input.readLong();
-            progressTimeNs = input.readLong();
-        }
+        progressSeqNum = input.readLong();
+        progressTimeNs = input.readLong();
         Snapshots.readEach(input, () -> {
             long seqNum = input.readLong();
             byte[] fields = new byte[input.readInt()];

@@ -204,13 +204,11 @@ final class MessageQueue {
                         seqNum, (char) records.get(), records.getLong(), records.slice(records.position(), bodyLength));
                 records.position(records.position() + bodyLength);
             }
-            if (Snapshots.getVersion(input) >= 4) {
-                boolean isRenumbered = input.readBoolean();
-                chunk.skipRecords(input.readInt());
-                chunk.resendEndOffset = input.readInt();
-                if (isRenumbered) {
-                    chunk.renumberReports(firstSeqNum);
-                }
+            boolean isRenumbered = input.readBoolean();
+            chunk.skipRecords(input.readInt());
+            chunk.resendEndOffset = input.readInt();
+            if (isRenumbered) {
+                chunk.renumberReports(firstSeqNum);
             }
         });
     }

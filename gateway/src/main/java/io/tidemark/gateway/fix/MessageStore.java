@@ -148,13 +148,9 @@ public final class MessageStore {
         recentMessages.readSnapshot(input);
         lastEvictedFillSeqNum = input.readLong();
         olderFills.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 4) {
-            lastEvictedReportSeqNum = input.readLong();
-            logonSeqNum = input.readLong();
-            logonTimeMs = input.readLong();
-            logonBody = Snapshots.readBytes(input);
-        } else {
-            lastEvictedReportSeqNum = getFirstRecentSeqNum() - 1;
-        }
+        lastEvictedReportSeqNum = input.readLong();
+        logonSeqNum = input.readLong();
+        logonTimeMs = input.readLong();
+        logonBody = Snapshots.readBytes(input);
     }
 }

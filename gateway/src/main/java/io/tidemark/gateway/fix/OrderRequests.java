@@ -12,7 +12,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderEncoder;
@@ -273,10 +272,8 @@ final class OrderRequests {
 
     void readSnapshot(DataInput input) throws IOException {
         lastRequestId = input.readLong();
-        if (Snapshots.getVersion(input) >= 4) {
-            dayStartTimeUs = input.readLong();
-            massCancelCount = input.readLong();
-        }
+        dayStartTimeUs = input.readLong();
+        massCancelCount = input.readLong();
     }
 
     /** Keeps an order that never reached the gateway if its id would otherwise still name one of an earlier day. */

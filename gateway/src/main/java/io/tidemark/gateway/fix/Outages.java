@@ -55,13 +55,8 @@ final class Outages {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            entryTimeUs = input.readLong();
-            lastEndTimeUs = input.readLong();
-            outageCount = input.readLong();
-        } else {
-            // An upgrade is an outage.
-            entryTimeUs = 0;
-        }
+        entryTimeUs = input.readLong();
+        lastEndTimeUs = input.readLong();
+        outageCount = input.readLong();
     }
 }

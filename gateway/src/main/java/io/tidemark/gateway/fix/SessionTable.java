@@ -225,19 +225,11 @@ final class SessionTable {
                 addSession(session);
             } else {
                 historyOwners.add(session);
-                if (Snapshots.getVersion(input) < 4) {
-                    // Version 3 restarted the numbers of a replaced session's store.
-                    session.store.evictAllMessages(
-                            Math.max(session.delivery.lastSentSeqNum, session.delivery.lastReportSeqNum));
-                    session.clearSequenceStart();
-                }
             }
         });
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> resendCutoffTimesUs.put(input.readInt(), input.readLong()));
-            idPercent = input.readInt();
-            fillPercent = input.readInt();
-        }
+        Snapshots.readEach(input, () -> resendCutoffTimesUs.put(input.readInt(), input.readLong()));
+        idPercent = input.readInt();
+        fillPercent = input.readInt();
     }
 
     private static int scaleLimit(int limit, int percent) {

@@ -143,11 +143,7 @@ public final class ArchiveState {
         });
         Snapshots.readEach(input, () -> pendingSegments.add(ArchiveSegment.readSnapshot(input)));
         openSegment = ArchiveSegment.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(input, () -> fingerprints.addLong(input.readLong()));
-        } else {
-            pendingSegments.forEach(segment -> fingerprints.addLong(segment.computeFingerprint()));
-        }
+        Snapshots.readEach(input, () -> fingerprints.addLong(input.readLong()));
     }
 
     private int getFirstFingerprintSegment() {

@@ -67,11 +67,8 @@ public final class RecentDecisions {
     }
 
     public void readSnapshot(DataInput input) throws IOException {
-        if (Snapshots.getVersion(input) >= 4) {
-            Snapshots.readEach(
-                    input,
-                    () -> decisionsBySetting.put(input.readUTF(), new Decision(input.readLong(), input.readInt())));
-        }
+        Snapshots.readEach(
+                input, () -> decisionsBySetting.put(input.readUTF(), new Decision(input.readLong(), input.readInt())));
     }
 
     private static boolean isBoundToTradingDay(Command command) {

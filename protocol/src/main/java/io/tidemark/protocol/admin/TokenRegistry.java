@@ -82,11 +82,6 @@ public final class TokenRegistry {
         return List.copyOf(membersByHash.getOrDefault(tokenHash, Collections.emptySortedSet()));
     }
 
-    /** A shard calls this after reading a snapshot of version 3, whose latest change has {@code changeTimeUs}. */
-    public void recordInheritedTokens(long changeTimeUs) {
-        inheritedTokens = new InheritedTokens(changeTimeUs, new TreeMap<>(hashesByMember));
-    }
-
     public InheritedTokens getInheritedTokens() {
         return inheritedTokens;
     }
@@ -126,13 +121,9 @@ public final class TokenRegistry {
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> isRevokedByHash.put(input.readUTF(), input.readBoolean()));
         Snapshots.readEach(input, () -> setMemberHash(input.readInt(), input.readUTF()));
-        if (Snapshots.getVersion(input) >= 4) {
-            Map<Integer, String> inheritedHashes = new TreeMap<>();
-            Snapshots.readEach(input, () -> inheritedHashes.put(input.readInt(), input.readUTF()));
-            inheritedTokens = new InheritedTokens(input.readLong(), inheritedHashes);
-        } else {
-            recordInheritedTokens(/* changeTimeUs= */ 0);
-        }
+        Map<Integer, String> inheritedHashes = new TreeMap<>();
+        Snapshots.readEach(input, () -> inheritedHashes.put(input.readInt(), input.readUTF()));
+        inheritedTokens = new InheritedTokens(input.readLong(), inheritedHashes);
     }
 
     private static void writeHashes(DataOutput output, Map<Integer, String> hashesByMember) throws IOException {

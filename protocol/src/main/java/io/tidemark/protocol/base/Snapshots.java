@@ -8,8 +8,8 @@ import java.util.Collection;
 
 /** Writes and reads the format version and the collections of stored state. */
 public final class Snapshots {
-    /** The version that a gateway, an engine or a shard writes. Release 0.3.0 wrote version 3. */
-    public static final int STATE_VERSION = 4;
+    /** The version that a gateway, an engine or a shard writes and reads. The module {@code upgrade} converts earlier ones. */
+    public static final int STATE_VERSION = 5;
 
     @FunctionalInterface
     public interface ElementWriter<T> {
@@ -29,21 +29,6 @@ public final class Snapshots {
         if (version != expectedVersion) {
             throw new IOException(format + " has format version " + version + ", expected " + expectedVersion);
         }
-    }
-
-    /** Reads the version byte of a state machine's snapshot, and returns an input that {@link #getVersion} knows. */
-    public static DataInput openState(DataInput snapshot, String format) throws IOException {
-        int version = snapshot.readUnsignedByte();
-        if (version < STATE_VERSION - 1 || version > STATE_VERSION) {
-            throw new IOException(format + " has format version " + version + ", expected " + (STATE_VERSION - 1)
-                    + " or " + STATE_VERSION);
-        }
-        return version == STATE_VERSION ? snapshot : new OlderSnapshotInput(snapshot, version);
-    }
-
-    /** Returns the version of the snapshot that {@code input} reads. A field that was added later is absent from it. */
-    public static int getVersion(DataInput input) {
-        return input instanceof OlderSnapshotInput older ? older.getVersion() : STATE_VERSION;
     }
 
     public static <T> void writeEach(DataOutput output, Collection<T> elements, ElementWriter<T> writer)

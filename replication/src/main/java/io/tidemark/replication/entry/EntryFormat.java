@@ -21,7 +21,7 @@ import org.agrona.DirectBuffer;
  */
 final class EntryFormat {
     /** Names the state machines that give the entry its meaning. Each release adds 1. */
-    static final byte VERSION = 4;
+    static final byte VERSION = 5;
 
     /** An entry of this version has no trailer, and is not packed. */
     static final byte FIRST_VERSION = 1;

@@ -32,6 +32,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedState<S extends StateMachine> {
 
+    private interface SnapshotSource {
+        void writeSnapshot(DataOutput output) throws IOException;
+    }
+
     private static final int INITIAL_RECORDS_CAPACITY = 16 << 10;
 
     private final HeapBuffer unpackedRecords = new HeapBuffer(new byte[INITIAL_RECORDS_CAPACITY]);
@@ -178,17 +182,19 @@ public final class ReplicatedState<S extends StateMachine> {
         StateMachine source = requireNonNull(predecessor);
         for (int nextVersion = version + 1; nextVersion <= targetVersion; nextVersion++) {
             StateMachine target = predecessorFactory.createPredecessor(nextVersion, channels);
-            copyState(source, target);
+            copyState(source::writeSnapshot, target);
+            target.onUpgrade(version);
             source = target;
         }
         return source;
     }
 
     private void copyPredecessorTo(StateMachine target) {
-        copyState(convertPredecessor(EntryFormat.VERSION - 1), target);
+        StateMachine source = convertPredecessor(EntryFormat.VERSION - 1);
+        copyState(output -> predecessorFactory.writeCurrentSnapshot(source, output), target);
     }
 
-    private static void copyState(StateMachine source, StateMachine target) {
+    private static void copyState(SnapshotSource source, StateMachine target) {
         var snapshot = new ByteArrayOutputStream();
         try {
             source.writeSnapshot(new DataOutputStream(snapshot));

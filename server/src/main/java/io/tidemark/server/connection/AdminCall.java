@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.LoggerFactory;
@@ -27,7 +26,6 @@ import org.slf4j.LoggerFactory;
  * Serves one query or operator command. JSON is parsed and written by the worker, and the event loop only reads the
  * state, behind a read barrier.
  *
- * @param resultFilter adapts the JSON of the result to the client
  * @param slotRelease releases the limit that this call counts against. It runs once, no later than the reply
  * @param replySink receives the one {@code AdminReply}, on the event loop
  */
@@ -39,7 +37,6 @@ record AdminCall(
         BooleanSupplier isTokenValid,
         QueryBudget budget,
         long correlationId,
-        UnaryOperator<byte[]> resultFilter,
         Runnable slotRelease,
         Consumer<byte[]> replySink) {
     /** The parts of a long command that are submitted together, so that other commands find room between them. */
@@ -140,7 +137,6 @@ record AdminCall(
                         isTokenValid,
                         budget,
                         correlationId,
-                        resultFilter,
                         budget::finishArchiveRead,
                         replySink)
                 .readResult(request);
@@ -155,8 +151,7 @@ record AdminCall(
             var unused = query.whenComplete((result, failure) -> {
                 if (failure == null) {
                     worker.submit(
-                            () -> AdminCodec.encodeResult(correlationId, resultFilter.apply(AdminJson.write(result))),
-                            this::sendReply);
+                            () -> AdminCodec.encodeResult(correlationId, AdminJson.write(result)), this::sendReply);
                 } else {
                     sendFailure(failure);
                 }

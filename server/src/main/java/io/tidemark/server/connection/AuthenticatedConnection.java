@@ -222,8 +222,7 @@ final class AuthenticatedConnection implements Poller {
             parent.addPendingCallBytes(-length);
             releaseCallSlot();
         };
-        registry.startAdminCall(
-                identity, call.correlationId(), json, call.actingVersion(), slotRelease, this::sendReply);
+        registry.startAdminCall(identity, call.correlationId(), json, slotRelease, this::sendReply);
     }
 
     private void finishCall(byte[] reply) {

@@ -17,7 +17,6 @@ import io.tidemark.server.session.ClientOutput;
 import io.tidemark.server.session.Identity;
 import io.tidemark.server.session.ProtocolViolationException;
 import io.tidemark.server.session.RoleService;
-import io.tidemark.upgrade.PreviousResults;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +25,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.concurrent.NanoClock;
@@ -187,13 +185,7 @@ public final class ClientRegistry implements Poller {
     }
 
     void startAdminCall(
-            Identity identity,
-            long correlationId,
-            byte[] json,
-            int schemaVersion,
-            Runnable slotRelease,
-            Consumer<byte[]> replySink) {
-        UnaryOperator<byte[]> resultFilter = result -> PreviousResults.removeNewFields(schemaVersion, json, result);
+            Identity identity, long correlationId, byte[] json, Runnable slotRelease, Consumer<byte[]> replySink) {
         new AdminCall(
                         service,
                         codecExecutor.createWorker(identity.getPrimaryPrincipal(), loop),
@@ -202,7 +194,6 @@ public final class ClientRegistry implements Poller {
                         () -> authenticator.isValid(identity),
                         getQueryBudget(identity),
                         correlationId,
-                        resultFilter,
                         slotRelease,
                         replySink)
                 .start(json);

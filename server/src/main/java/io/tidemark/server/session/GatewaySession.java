@@ -5,7 +5,6 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.events.EventStream;
-import io.tidemark.server.events.PreviousEventSink;
 import java.util.function.LongPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -39,8 +38,7 @@ final class GatewaySession implements Session {
                         position,
                         client.identity().getPrimaryPrincipal(),
                         client.identity()::canRead,
-                        PreviousEventSink.adaptSink(
-                                client.output(), client.options().schemaVersion()),
+                        client.output(),
                         latencyRecorder);
         hasSentEvents = events::hasSentEvents;
         long evictionCount =

@@ -2,34 +2,31 @@ package io.tidemark.systemtests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.frozen.v010.client.MemberClient;
-import io.tidemark.frozen.v010.client.OperatorClient;
-import io.tidemark.frozen.v010.client.Order;
-import io.tidemark.frozen.v010.client.OrderEvent;
-import io.tidemark.frozen.v010.client.core.ClientConfig;
-import io.tidemark.frozen.v010.client.desk.RiskDesk;
-import io.tidemark.frozen.v010.protocol.admin.Change;
-import io.tidemark.frozen.v010.protocol.admin.Command;
-import io.tidemark.frozen.v010.protocol.admin.Scope;
-import io.tidemark.frozen.v010.protocol.net.Endpoint;
-import io.tidemark.frozen.v010.protocol.wire.EventType;
-import io.tidemark.frozen.v010.protocol.wire.Reason;
-import io.tidemark.frozen.v010.protocol.wire.Side;
-import io.tidemark.frozen.v010.protocol.wire.TransferType;
+import io.tidemark.frozen.v040.client.MemberClient;
+import io.tidemark.frozen.v040.client.OperatorClient;
+import io.tidemark.frozen.v040.client.Order;
+import io.tidemark.frozen.v040.client.OrderEvent;
+import io.tidemark.frozen.v040.client.core.ClientConfig;
+import io.tidemark.frozen.v040.client.desk.RiskDesk;
+import io.tidemark.frozen.v040.protocol.admin.Change;
+import io.tidemark.frozen.v040.protocol.admin.Command;
+import io.tidemark.frozen.v040.protocol.admin.Scope;
+import io.tidemark.frozen.v040.protocol.net.Endpoint;
+import io.tidemark.frozen.v040.protocol.wire.EventType;
+import io.tidemark.frozen.v040.protocol.wire.Reason;
+import io.tidemark.frozen.v040.protocol.wire.Side;
+import io.tidemark.frozen.v040.protocol.wire.TransferType;
 import io.tidemark.systemtests.TestCluster;
 import java.math.BigDecimal;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.junit.jupiter.api.function.ThrowingConsumer;
 
-/** A program that trades and runs every query with the frozen Java client of release 0.1.0. */
-final class ClientProgramV010 implements ThrowingConsumer<TestCluster> {
+/** A program that trades and runs every query with the frozen Java client of release 0.4.0. */
+final class ClientProgramV040 {
     private static final long PRICE_UNIT = 1_000_000_000;
 
-    @Override
-    public void accept(TestCluster cluster) throws Exception {
+    void runProgram(TestCluster cluster) throws Exception {
         Queue<OrderEvent> events = new ConcurrentLinkedQueue<>();
         try (var operator = OperatorClient.connect(convertConfig(cluster.createOperatorConfig()));
                 var buyer = MemberClient.connect(convertConfig(cluster.createMemberConfig("BUYER")), events::add);
@@ -54,7 +51,7 @@ final class ClientProgramV010 implements ThrowingConsumer<TestCluster> {
             checkQueries(desk);
             cluster.runCommand("desk", "halt", "--market").assertSuccess();
             assertThat(buyer.placeOrder(createOrder("B", 2, Side.BUY, 1)).get().reason())
-                    .hasToString(Arrays.toString(Reason.values()).contains("HALTED") ? "HALTED" : "KILL_SWITCH");
+                    .isEqualTo(Reason.HALTED);
             assertThat(desk.getExchange().contracts()).isNotEmpty();
             assertThat(buyer.cancelOrder("B", 1).get().quantity()).isEqualTo(4);
             cluster.runCommand("desk", "resume", "--market").assertSuccess();

@@ -1,0 +1,41 @@
+package io.tidemark.frozen.v040.engine;
+
+import static io.tidemark.upgrade.PrivateFields.getField;
+
+import io.tidemark.frozen.v040.escrow.Holder;
+import io.tidemark.frozen.v040.escrow.StepPacer;
+import io.tidemark.frozen.v040.escrow.Uptime;
+import io.tidemark.frozen.v040.margin.settings.EarlyMessages;
+import io.tidemark.frozen.v040.margin.settings.ExchangeSettings;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** Converts the state of an engine of release 0.4.0. It is in the frozen package, so that it can use that package's classes. */
+public final class EngineImporter {
+    private EngineImporter() {}
+
+    /** Writes the sections of the current snapshot. A section whose format is unchanged is written by its frozen class. */
+    public static void writeSnapshot(Engine engine, DataOutput output) throws IOException {
+        output.writeByte(Snapshots.STATE_VERSION);
+        for (int epoch : getField(engine, "firstUnfencedEpoch", int[].class)) {
+            output.writeInt(epoch);
+        }
+        getField(engine, "uptime", Uptime.class).writeSnapshot(output);
+        getField(engine, "settings", ExchangeSettings.class).writeSnapshot(output);
+        getField(engine, "dayCloser", DayCloser.class).writeSnapshot(output);
+        getField(engine, "requests", MarkRequests.class).writeSnapshot(output);
+        getField(engine, "holder", Holder.class).writeSnapshot(output);
+        getField(engine, "marks", MarkPublisher.class).writeSnapshot(output);
+        getField(engine, "earlyMarks", EarlyMessages.class).writeSnapshot(output);
+        getField(engine, "reporter", Reporter.class).writeSnapshot(output);
+        getField(engine, "pacer", StepPacer.class).writeSnapshot(output);
+        getField(engine, "selected", SelectedOrders.class).scan.writeSnapshot(output);
+        getField(engine, "orders", BookOrderTable.class).writeSnapshot(output);
+        getField(engine, "matcher", Matcher.class).writeSnapshot(output);
+        getField(engine, "lots", EngineLots.class).writeSnapshot(output);
+        getField(engine, "directCancels", DirectCancels.class).writeSnapshot(output);
+        getField(engine, "reservations", LotReservations.class).writeSnapshot(output);
+        getField(engine, "earlyCancels", EarlyCancels.class).writeSnapshot(output);
+    }
+}

@@ -1,0 +1,51 @@
+package io.tidemark.frozen.v040.gateway;
+
+import static io.tidemark.upgrade.PrivateFields.getField;
+
+import io.tidemark.frozen.v040.escrow.Holder;
+import io.tidemark.frozen.v040.gateway.fix.FixAcceptor;
+import io.tidemark.frozen.v040.margin.settings.ExchangeSettings;
+import io.tidemark.frozen.v040.protocol.RequestDeduplicator;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** Converts the state of a gateway of release 0.4.0. It is in the frozen package, so that it can use that package's classes. */
+public final class GatewayImporter {
+    private GatewayImporter() {}
+
+    /** Writes the sections of the current snapshot. A section whose format is unchanged is written by its frozen class. */
+    public static void writeSnapshot(Gateway gateway, DataOutput output) throws IOException {
+        output.writeByte(Snapshots.STATE_VERSION);
+        getField(gateway, "settings", ExchangeSettings.class).writeSnapshot(output);
+        getField(gateway, "holder", Holder.class).writeSnapshot(output);
+        getField(gateway, "deduplicator", RequestDeduplicator.class).writeSnapshot(output);
+        getField(gateway, "dispatcher", RequestDispatcher.class)
+                .getRetractedOrders()
+                .writeSnapshot(output);
+        getField(gateway, "counters", GatewayCounters.class).writeSnapshot(output);
+        getField(gateway, "leases", HeldLeases.class).writeSnapshot(output);
+        getField(gateway, "markProbes", MarkProbes.class).writeSnapshot(output);
+        getField(gateway, "credit", CreditCheck.class).writeSnapshot(output);
+        getField(gateway, "contracts", Contracts.class).writeSnapshot(output);
+        getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
+        getField(gateway, "orders", OrderTable.class).writeSnapshot(output);
+        getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
+        getField(gateway, "positions", Positions.class).writeSnapshot(output);
+        getField(gateway, "pendingRequests", UnconfirmedRequests.class)
+                .writeSnapshot(output, getField(gateway, "orders", OrderTable.class));
+        getField(gateway, "parkedRequests", ParkedRequests.class).writeSnapshot(output);
+        getField(gateway, "reserves", CloseReserves.class).writeSnapshot(output);
+        getField(gateway, "closeCancels", CloseCancels.class).writeSnapshot(output);
+        getField(gateway, "reserveReviews", ReserveReviews.class).writeSnapshot(output);
+        getField(gateway, "fillAcks", FillAcks.class).writeSnapshot(output);
+        getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class).writeSnapshot(output);
+        getField(gateway, "fixAcceptor", FixAcceptor.class).writeSnapshot(output);
+        getField(gateway, "cancelScan", CancelScan.class).writeSnapshot(output);
+        getField(gateway, "massCancelConfirmations", MassCancelConfirmations.class)
+                .writeSnapshot(output);
+        getField(gateway, "earlyRemovals", EarlyRemovals.class).writeSnapshot(output);
+        getField(gateway, "expiredPositions", PositionExpiries.class).writeSnapshot(output);
+        getField(gateway, "shedder", LoadShedder.class).writeSnapshot(output);
+    }
+}

@@ -1,0 +1,40 @@
+package io.tidemark.frozen.v040.ledger;
+
+import static io.tidemark.upgrade.PrivateFields.getField;
+
+import io.tidemark.frozen.v040.ledger.command.CommandAssembler;
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+
+/** Converts the state of a shard of release 0.4.0. It is in the frozen package, so that it can use that package's classes. */
+public final class LedgerImporter {
+    private LedgerImporter() {}
+
+    /** Writes the sections of the current snapshot. A section whose format is unchanged is written by its frozen class. */
+    public static void writeSnapshot(Ledger ledger, DataOutput output) throws IOException {
+        Set<Long> writtenVersions = new HashSet<>();
+        output.writeByte(Snapshots.STATE_VERSION);
+        getField(ledger, "shard", Shard.class).writeSnapshot(output);
+        getField(ledger, "marks", Marks.class).writeSnapshot(output);
+        getField(ledger, "members", Members.class).writeSnapshot(output, writtenVersions);
+        getField(ledger, "corrector", Corrector.class).writeSnapshot(output, writtenVersions);
+        getField(ledger, "leases", GrantedLeases.class).writeSnapshot(output);
+        getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
+        getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
+        getField(ledger, "feeds", EngineFeeds.class).writeSnapshot(output);
+        getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
+        getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
+        getField(ledger, "transfers", Transfers.class).writeSnapshot(output);
+        getField(ledger, "settlement", Settlement.class).writeSnapshot(output);
+        getField(ledger, "receiver", ChangeReceiver.class).writeSnapshot(output);
+        getField(ledger, "authority", ChangeAuthority.class).writeSnapshot(output);
+        getField(ledger, "review", SettlementReview.class).writeSnapshot(output);
+        getField(ledger, "assembler", CommandAssembler.class).writeSnapshot(output);
+        getField(ledger, "recorder", ArchiveRecorder.class).writeSnapshot(output);
+        getField(ledger, "deficits", Deficits.class).writeSnapshot(output);
+        getField(ledger, "commandedMarks", CommandedMarks.class).writeSnapshot(output);
+    }
+}
