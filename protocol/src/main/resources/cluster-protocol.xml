@@ -128,18 +128,19 @@
     <field name="complete" id="8" type="Flag" description="FALSE if a further FillAck of the account follows at once"/>
   </sbe:message>
 
-  <!-- Gateway to the shard of the account's member: the lots of one contract against which the shard grants the hedge credit. It
-       precedes the return of the reserve that it frees. An account with lots on only one side has no confirmed lots. -->
+  <!-- Gateway to the shard of the account's member: the lots of one contract against which the shard grants the hedge credit.
+       An account with lots on only one side has no confirmed lots. -->
   <sbe:message name="PositionConfirmation" id="530" sinceVersion="5">
     <field name="longLots" id="1" type="int64"/>
     <field name="shortLots" id="2" type="int64"/>
     <field name="withheldChange" id="3" type="int64" description="If complete, the change of the account's withheld credit"/>
-    <field name="carriedDeficit" id="4" type="int64" description="If complete, what the reserve lacks for the orders of release 0.4.0 or earlier"/>
-    <field name="account" id="5" type="int32"/>
-    <field name="contract" id="6" type="int32" description="-1 if no lots change"/>
-    <field name="epoch" id="7" type="int32"/>
-    <field name="replacesAll" id="8" type="Flag" description="TRUE if the account's earlier confirmed lots end with this message"/>
-    <field name="complete" id="9" type="Flag" description="FALSE if a further message of the same confirmation follows at once"/>
+    <field name="spentReserve" id="4" type="int64" description="If complete, the part of the close reserve that leaves the loan"/>
+    <field name="carriedDeficit" id="5" type="int64" description="If complete, what the reserve lacks for the orders of release 0.4.0 or earlier"/>
+    <field name="account" id="6" type="int32"/>
+    <field name="contract" id="7" type="int32" description="-1 if no lots change"/>
+    <field name="epoch" id="8" type="int32"/>
+    <field name="replacesAll" id="9" type="Flag" description="TRUE if the account's earlier confirmed lots end with this message"/>
+    <field name="complete" id="10" type="Flag" description="FALSE if a further message of the same confirmation follows at once"/>
   </sbe:message>
 
   <!-- Gateway to every shard: an engine has become unresponsive, or the gateway has all of its reports again. -->
