@@ -68,7 +68,8 @@ final class Reporter {
             ReferenceData referenceData, BookOrder order, long tradeId, long price, int quantity, long lotMargin) {
         long collected = order.isOpening() ? Math.multiplyExact(lotMargin, quantity) : 0;
         long freeze = Math.multiplyExact(order.getLotMargin(), quantity);
-        long frozenAmount = Math.min(collected, freeze);
+        // The freeze of a close is negative if the shard retains the margin that it releases.
+        long frozenAmount = Math.min(collected, Math.max(0, freeze));
         filled.getEncoder()
                 .orderKey(order.getKey())
                 .tradeId(tradeId)

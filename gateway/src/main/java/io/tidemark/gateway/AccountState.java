@@ -1,7 +1,11 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** An account whose home is this gateway. */
@@ -39,52 +43,54 @@ final class AccountState {
     long shortLots;
     long closingLots;
 
-    // Owned by CloseReserves: the frozen cents, the epoch that lent them, and the amount of the pending claim or 0.
+    /** Owned by {@link ConfirmedPositions}. */
+    boolean hasConfirmedLots;
+
+    // Owned by ReserveNeeds: the cached figures of the confirmed positions, and the version of the margins that they
+    // use.
+    // The slack, and the bound of the ordered and the unconfirmed lots, are 0 unless the account is large.
+    long marginVersion = -1;
+    long hedgeCredit;
+    long linearSlack;
+    long orderedBound;
+    boolean isLarge;
+
+    // Owned by CloseReserves from here on. The two parts of the reserve: frozen from the slice, and withheld by the
+    // shard.
     long closeReserve;
-    int closeReserveEpoch;
-    long claimedCloseReserve;
+    long withheldCredit;
 
-    /** When the pending claim times out. Owned by {@link CloseReserves}. */
-    long reserveDeadlineNs;
-
-    /** Whether the pending claim follows another request of the slice, whose denial may be by older marks. Owned by {@link CloseReserves}. */
-    boolean followsEarlierRequest;
-
-    /** The margin that fills have freed, and that the shard will grant for the reserve. Owned by {@link CloseReserves}. */
-    long requestedReserve;
-
-    /** What the live closes needed beyond the frozen and the requested cents, at the latest search. */
+    /** What the need exceeded the reserve by at the latest resize. */
     long unfundedReserve;
 
-    /** The part of the reserve that a shortfall is releasing, and that funds no further close. */
+    /** The part of {@link #unfundedReserve} that the orders of release 0.4.0 or earlier may keep. */
+    long carriedDeficit;
+
+    /** Whether the rest of it is a lack of funds. Otherwise an earlier bound proves that the reserve suffices. */
+    boolean isDeficitDue;
+
+    boolean isLinear;
+    boolean hasUnconfirmedLots;
+    boolean isResizeScheduled;
+
+    /** The key of the order whose filled quantity the need bisects, or 0. */
+    long bisectedOrderKey;
+
+    /** The live orders of a fenced epoch, if they can change a hedge. The account takes no order until they have ended. */
+    int fencedOrderCount;
+
+    // Owned by ReserveClaims: the amount of the pending claim or 0, and when it times out.
+    long claimedReserve;
+    long reserveDeadlineNs;
+
+    /** Whether the pending claim follows another request of the slice, whose denial may be by older marks. */
+    boolean followsEarlierRequest;
+
+    /** The part of the reserve that a shortfall is releasing, and that funds no further order. */
     long revokedReserve;
 
-    /** A cache: the latest epoch in which the account had no order of an earlier one. */
-    int checkedEpoch;
-
-    // Owned by CloseReserves. While the reserve is an estimate: the bounds of the live closes, and of those filled
-    // since the search.
-    boolean isReserveEstimated;
-
-    /** Of an estimate: what its next close or fill must add besides its own bound. */
-    long unfundedSlack;
-
-    long liveCloseBound;
-    long filledCloseBound;
-
-    /** Of an estimate: the gross margin less the requirement, or {@code Long.MAX_VALUE} after a fill. */
-    long maxReserve;
-
-    /** The account's part of its slice's estimate. */
-    long countedEstimate;
-
-    /** Owned by {@link FillAcks}: what the fills that the shard was not told of have collected from their freezes. */
-    long unsentFrozen;
-
-    // Owned by CloseSearches.
-    boolean isSearchScheduled;
-    long nextSearchNs;
-    long searchChargeEndNs;
+    /** The number of operators' changes that await the funding of its orders. Owned by {@link ReserveReviews}. */
+    int awaitingChangeCount;
 
     /** Owned by {@link SpreadExits}. */
     boolean isExitingSpread;
@@ -151,6 +157,61 @@ final class AccountState {
     /** Returns false if no close can raise the requirement. */
     boolean holdsBothSides() {
         return longLots > 0 && shortLots > 0;
+    }
+
+    long getReserve() {
+        return closeReserve + withheldCredit;
+    }
+
+    long getUsableReserve() {
+        return getReserve() - revokedReserve;
+    }
+
+    /** Returns false if the end of an order can change nothing about the reserve. */
+    boolean hasReserve() {
+        return getReserve() > 0 || unfundedReserve > 0 || isExitingSpread;
+    }
+
+    void writeReserve(DataOutput output) throws IOException {
+        boolean isUsed = hasConfirmedLots
+                || hasUnconfirmedLots
+                || hasReserve()
+                || (bisectedOrderKey | fencedOrderCount | claimedReserve) != 0;
+        output.writeBoolean(isUsed);
+        if (isUsed) {
+            Snapshots.writeLongs(output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve);
+            Snapshots.writeLongs(output, hasConfirmedLots ? marginVersion : -1, hedgeCredit, linearSlack, orderedBound);
+            Snapshots.writeLongs(output, bisectedOrderKey, claimedReserve, claimedReserve > 0 ? reserveDeadlineNs : 0);
+            output.writeInt(fencedOrderCount);
+            output.writeBoolean(isLarge);
+            output.writeBoolean(isLinear);
+            output.writeBoolean(isDeficitDue);
+            output.writeBoolean(hasUnconfirmedLots);
+            output.writeBoolean(claimedReserve > 0 && followsEarlierRequest);
+        }
+    }
+
+    void readReserve(DataInput input) throws IOException {
+        if (input.readBoolean()) {
+            closeReserve = input.readLong();
+            withheldCredit = input.readLong();
+            unfundedReserve = input.readLong();
+            carriedDeficit = input.readLong();
+            revokedReserve = input.readLong();
+            marginVersion = input.readLong();
+            hedgeCredit = input.readLong();
+            linearSlack = input.readLong();
+            orderedBound = input.readLong();
+            bisectedOrderKey = input.readLong();
+            claimedReserve = input.readLong();
+            reserveDeadlineNs = input.readLong();
+            fencedOrderCount = input.readInt();
+            isLarge = input.readBoolean();
+            isLinear = input.readBoolean();
+            isDeficitDue = input.readBoolean();
+            hasUnconfirmedLots = input.readBoolean();
+            followsEarlierRequest = input.readBoolean();
+        }
     }
 
     boolean hasGroup() {

@@ -8,7 +8,6 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides new orders and replaces. The checks stand in the order in which their reasons take precedence.
@@ -22,7 +21,7 @@ final class Admission {
     private final OrderTable orders;
     private final UnconfirmedRequests pendingRequests;
     private final CreditCheck credit;
-    private final CloseReserves reserves;
+    private final OrderFunding funding;
     private final EngineChannels engines;
     private final OrderLifecycle lifecycle;
     private final EventWriter events;
@@ -34,7 +33,7 @@ final class Admission {
             OrderTable orders,
             UnconfirmedRequests pendingRequests,
             CreditCheck credit,
-            CloseReserves reserves,
+            OrderFunding funding,
             EngineChannels engines,
             OrderLifecycle lifecycle,
             EventWriter events) {
@@ -43,7 +42,7 @@ final class Admission {
         this.orders = orders;
         this.pendingRequests = pendingRequests;
         this.credit = credit;
-        this.reserves = reserves;
+        this.funding = funding;
         this.engines = engines;
         this.lifecycle = lifecycle;
         this.events = events;
@@ -66,7 +65,7 @@ final class Admission {
         return true;
     }
 
-    /** Decides a request whose claim has failed with {@code denial}. Only a close can still pass. Returns false if it waits again. */
+    /** Decides a request whose claim has failed with {@code denial}. It can still pass with a smaller claim, or as a step. Returns false if it waits again. */
     boolean tryDecideWithoutCredit(Request request, AccountState account, Reason denial) {
         credit.abandonClaim(request, account);
         request.stepDenial = Reason.NONE;
@@ -171,10 +170,11 @@ final class Admission {
     /** {@code denial} is {@code NONE} unless the request's claim has already failed. */
     private Reason evaluateRequest(Request request, AccountState account, Reason denial) {
         request.lotLoss = 0;
-        request.unfrozenLotLoss = 0;
+        request.isBisected = false;
+        request.isUnfunded = false;
         request.addedReserve = 0;
         request.wasCreditUnavailable = false;
-        request.isReserveEstimated = false;
+
         return request.isReplace
                 ? evaluateReplace(request, account, denial)
                 : evaluateNewOrder(request, account, denial);
@@ -200,6 +200,9 @@ final class Admission {
             return Reason.OVERLOADED;
         }
         Reason epochOutcome = credit.checkEpoch(request, account);
+        if (epochOutcome == Reason.NONE && (request.isOpening || !funding.isExempt(account))) {
+            epochOutcome = credit.checkFencedOrders(request, account);
+        }
         if (epochOutcome != Reason.NONE) {
             return epochOutcome;
         }
@@ -217,164 +220,36 @@ final class Admission {
         return Request.PARKED;
     }
 
+    /**
+     * Tries ever smaller claims: with the loss frozen as far as the released margin does not cover it; with that margin retained as far as
+     * no loss needs it; and with all of it retained. The price is protected where the loss is not secured.
+     */
     private Reason evaluateClosingOrder(Request request, AccountState account, Reason denial) {
         int lots = (int) request.quantity;
         request.freezePrice = Messages.NO_PRICE;
         long price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
-        long excess = computeClosingLoss(
-                request, account, request.contract, request.isBuy, lots, /* replaced= */ null, price);
-        request.lotLoss = request.price == Messages.NO_PRICE ? 0 : excess;
-        long lossCents = MarginMath.multiplySaturated(lots, request.lotLoss);
-        Reason outcome = fundClose(request, account, request.contract, request.isBuy, lots, lossCents, denial);
-        if (lossCents > 0 && outcome != Reason.NONE && outcome != Request.PARKED) {
-            request.lotLoss = 0;
+        long uncoveredLoss = contracts.computeUncoveredLoss(request.contract, request.isBuy, price);
+        if (funding.isExempt(account)) {
+            long lotMargin = funding.exemptClose(request, account, uncoveredLoss);
+            lifecycle.startOrder(request, account, price, lotMargin, lots, Reason.NONE);
+            return Reason.NONE;
+        }
+        long releasedMargin = contracts.getPortfolio().getLotMargin(request.contract);
+        long lotMargin = request.price == Messages.NO_PRICE ? 0 : Math.max(0, uncoveredLoss);
+        Reason outcome = funding.fundNewClose(request, account, lotMargin, denial);
+        while (outcome != Reason.NONE && outcome != Request.PARKED && lotMargin > -releasedMargin) {
             request.wasCreditUnavailable = outcome == Reason.CREDIT_UNAVAILABLE;
-            outcome = fundClose(request, account, request.contract, request.isBuy, lots, /* lossCents= */ 0, outcome);
+            lotMargin = lotMargin > Math.min(0, uncoveredLoss) ? Math.min(0, uncoveredLoss) : -releasedMargin;
+            outcome = funding.fundNewClose(request, account, lotMargin, outcome);
         }
-        if (request.lotLoss < excess) {
-            long tolerance = contracts.computeLoss(request.contract, request.isBuy, price) - excess;
-            price = contracts.computeProtectionPrice(request.contract, request.isBuy, price, tolerance);
-        }
+        outcome = funding.judgeStep(request, account, request.contract, request.isBuy, lots, outcome);
         if (outcome == Reason.NONE) {
-            lifecycle.startOrder(request, account, price, request.lotLoss, lots, Reason.NONE);
-        }
-        return outcome;
-    }
-
-    /** Sets the request's unfrozen loss, and returns the loss that each lot must freeze. */
-    private long computeClosingLoss(
-            Request request,
-            AccountState account,
-            int contract,
-            boolean isBuy,
-            int lots,
-            @Nullable Order replaced,
-            long price) {
-        long excess = contracts.getCloseCalculator().computeExcessLoss(contract, /* isLong= */ !isBuy, price);
-        if (excess == 0 || reserves.getExits().isExempt(account.member)) {
-            request.unfrozenLotLoss =
-                    excess == 0 ? 0 : reserves.computeMaxUnfrozenLoss(contract, !isBuy, price, /* lotFreeze= */ 0);
-            return 0;
-        }
-        request.unfrozenLotLoss = replaced == null
-                ? reserves.computeUnfrozenLoss(account, contract, /* isLong= */ !isBuy, lots, price)
-                : reserves.computeUnfrozenLoss(replaced, lots, price);
-        if (!canEstimate(request) && account.isReserveEstimated) {
-            reserves.releaseExcess(account);
-        }
-        return excess - request.unfrozenLotLoss;
-    }
-
-    /** Takes {@code lossCents}, and what {@code extraLots} more closing lots can add to the account's requirement. */
-    private Reason fundClose(
-            Request request,
-            AccountState account,
-            int contract,
-            boolean isBuy,
-            int extraLots,
-            long lossCents,
-            Reason denial) {
-        boolean isLong = !isBuy;
-        request.isReserveEstimated = false;
-        long increase = 0;
-        if (extraLots > 0 && !reserves.getExits().isExempt(account.member)) {
-            if (reserves.hasFencedHedge(account) || credit.areClosesSuspended(account.index)) {
-                return Reason.CREDIT_UNAVAILABLE;
+            if (lotMargin < uncoveredLoss) {
+                long tolerance =
+                        contracts.computeLoss(request.contract, request.isBuy, price) - uncoveredLoss + lotMargin;
+                price = contracts.computeProtectionPrice(request.contract, request.isBuy, price, tolerance);
             }
-            increase = computeAddedReserve(request, account, contract, isLong, extraLots, lossCents, denial);
-        }
-        long cents = CloseReserves.capCents(lossCents) + increase;
-        if (cents > Money.MAX_CENTS) {
-            return Reason.INVALID_QUANTITY;
-        }
-        Reason outcome = cents == 0 ? Reason.NONE : acquireCloseFunds(request, account, contract, cents, denial);
-        if (outcome == Reason.NONE) {
-            recordReserve(request, account, contract, extraLots, increase);
-        } else if (outcome != Request.PARKED && lossCents == 0) {
-            credit.abandonClaim(request, account);
-            Reason stepOutcome = reserves.judgeStep(request, account, contract, isLong, extraLots, increase, outcome);
-            request.stepDenial = stepOutcome == Request.PARKED && !request.isOvertaking ? outcome : Reason.NONE;
-            return stepOutcome;
-        }
-        return outcome;
-    }
-
-    /** An estimate refuses nothing: a request whose estimate is not funded beside {@code otherCents} takes a search. */
-    private long computeAddedReserve(
-            Request request,
-            AccountState account,
-            int contract,
-            boolean isLong,
-            int lots,
-            long otherCents,
-            Reason denial) {
-        if (denial == Reason.NONE && canEstimate(request) && reserves.allowsEstimate(account)) {
-            long cents = reserves.computeEstimatedIncrease(
-                    account, contract, request.isOpening, lots, request.unfrozenLotLoss);
-            request.isReserveEstimated =
-                    shouldFundEstimate(request, account, cents + CloseReserves.capCents(otherCents));
-            if (request.isReserveEstimated) {
-                // A request that waits then needs no further pass over the portfolio.
-                reserves.startEstimate(account);
-                return cents;
-            }
-        }
-        return reserves.computeAddedReserve(account, contract, isLong, request.isOpening, lots);
-    }
-
-    /**
-     * Beyond the account's rate of searches, a request waits for a refill of {@code totalCents}. Otherwise each request of a burst
-     * would search while the slice is short, which delays the refill.
-     */
-    private boolean shouldFundEstimate(Request request, AccountState account, long totalCents) {
-        return credit.hasIdleFunds(account, totalCents)
-                || (request.deniedCents == 0
-                        && totalCents <= Money.MAX_CENTS
-                        && credit.expectsRefill(account, totalCents)
-                        && !reserves.getSearches().tryChargeSearch(account));
-    }
-
-    /** The unfrozen loss of a replace adds nothing to the exact reserve, but an estimate may be below that. */
-    private static boolean canEstimate(Request request) {
-        return !request.isReplace || request.unfrozenLotLoss == 0;
-    }
-
-    /** Follows the funding of {@link #computeAddedReserve}. */
-    private void recordReserve(Request request, AccountState account, int contract, int lots, long cents) {
-        request.addedReserve = cents;
-        if (request.isReserveEstimated) {
-            reserves.addEstimatedLots(account, contract, request.isOpening, lots);
-        }
-    }
-
-    /** Takes {@code cents}, and what {@code lots} add to the close reserve. */
-    private Reason fundOpeningLots(
-            Request request, AccountState account, int contract, boolean isBuy, int lots, long cents, Reason denial) {
-        if (denial != Reason.NONE) {
-            return denial;
-        }
-        long increase = lots == 0 || !contracts.getCloseCalculator().canExceedLotMargin(contract)
-                ? 0
-                : computeAddedReserve(request, account, contract, /* isLong= */ isBuy, lots, cents, denial);
-        Reason outcome =
-                credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, lots, cents + increase);
-        if (outcome == Reason.NONE) {
-            recordReserve(request, account, contract, lots, increase);
-        }
-        return outcome;
-    }
-
-    /** A {@code denial} holds only for the amount that was refused, and for larger ones. */
-    private Reason acquireCloseFunds(Request request, AccountState account, int contract, long cents, Reason denial) {
-        if (denial != Reason.NONE && cents >= request.deniedCents) {
-            return denial;
-        }
-        Reason outcome = credit.acquireCredit(
-                request, account, contracts.getContract(contract), /* isLong= */ false, /* lots= */ 0, cents);
-        if (outcome == Request.PARKED) {
-            request.stepDenial = denial;
-        } else if (outcome != Reason.NONE) {
-            request.deniedCents = cents;
+            lifecycle.startOrder(request, account, price, lotMargin, lots, Reason.NONE);
         }
         return outcome;
     }
@@ -424,7 +299,7 @@ final class Admission {
         }
         Contract contract = contracts.getContract(request.contract);
         int lots = (int) request.quantity;
-        Reason outcome = fundOpeningLots(request, account, request.contract, request.isBuy, lots, cents, denial);
+        Reason outcome = funding.fundOpeningLots(request, account, /* replaced= */ null, lots, cents, denial);
         long price = request.price == Messages.NO_PRICE
                 ? contracts.computeProtectionPrice(request.contract, request.isBuy, request.price, lotMargin)
                 : request.price;
@@ -497,14 +372,14 @@ final class Admission {
         if (denial == Reason.NONE
                 && request.lotLoss == 0
                 && exposure.computeExtraLots(quantity, /* isOpening= */ true) == 0
-                && contracts.getCloseCalculator().computeExcessLoss(order.contract, order.isLongSide(), request.price)
-                        == 0) {
+                && contracts.computeUncoveredLoss(order.contract, order.isBuy, request.price) <= 0) {
             request.isOpening = false;
             int extraLots = exposure.computeExtraLots(quantity, /* isOpening= */ false);
             long extraCents = exposure.computeCentsWith(quantity, lotMargin) - order.frozen;
             Reason outcome = extraCents > 0 && !credit.holdsLeases(account)
                     ? Reason.CREDIT_UNAVAILABLE
-                    : fundClose(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
+                    : funding.fundReplacedClose(
+                            request, account, order, extraLots, /* lotMargin= */ 0, extraCents, denial);
             if (outcome == Reason.NONE) {
                 lifecycle.amendOrderConditionally(request, account, order, lotMargin, extraLots, extraCents);
             }
@@ -559,20 +434,25 @@ final class Admission {
         if (exceedsPosition(order, extraLots)) {
             return Reason.INSUFFICIENT_POSITION;
         }
-        int openLots = (int) request.quantity - order.filledQuantity;
-        request.lotLoss =
-                computeClosingLoss(request, account, order.contract, order.isBuy, openLots, order, request.price);
-        long extraCents = exposure.computeCentsWith((int) request.quantity, request.lotLoss) - order.frozen;
-        // A close's loss per lot depends on its quantity, so that of the latest version holds for no larger one.
-        if (!exposure.exceedsLatestQuantity(request.quantity)
-                && !exposure.isMoreAggressive(order.isBuy, request.price)
-                && exposure.computeCentsWith((int) request.quantity, exposure.getLatestLotMargin()) == order.frozen) {
-            passReducingReplace(request, account, order, request.lotLoss, extraCents);
+        long uncoveredLoss = contracts.computeUncoveredLoss(order.contract, order.isBuy, request.price);
+        long latestLotMargin = exposure.getLatestLotMargin();
+        boolean isReducing = !exposure.exceedsLatestQuantity(request.quantity)
+                && !exposure.isMoreAggressive(order.isBuy, request.price);
+        long lotMargin = funding.isExempt(account) ? Math.min(0, uncoveredLoss) : uncoveredLoss;
+        if (latestLotMargin >= 0) {
+            lotMargin = Math.max(0, lotMargin);
+        } else if (isReducing) {
+            lotMargin = latestLotMargin;
+        }
+        long extraCents = exposure.computeCentsWith((int) request.quantity, lotMargin) - order.frozen;
+        if (isReducing && exposure.computeCentsWith((int) request.quantity, latestLotMargin) == order.frozen) {
+            passReducingReplace(request, account, order, lotMargin, extraCents);
             return Reason.NONE;
         }
-        Reason outcome = fundClose(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
+        Reason outcome = funding.fundReplacedClose(
+                request, account, order, extraLots, lotMargin, MarginMath.capCents(extraCents), denial);
         if (outcome == Reason.NONE) {
-            lifecycle.amendOrder(request, account, order, request.lotLoss, extraLots, extraCents);
+            lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);
         }
         return outcome;
     }
@@ -601,7 +481,7 @@ final class Admission {
             return awaitMarks(request, account, order.contract);
         }
         Contract contract = contracts.getContract(order.contract);
-        Reason outcome = fundOpeningLots(request, account, order.contract, order.isBuy, extraLots, extraCents, denial);
+        Reason outcome = funding.fundOpeningLots(request, account, order, extraLots, extraCents, denial);
         if (outcome == Reason.NONE) {
             order.gatewayLots += request.hasLots ? extraLots : 0;
             lifecycle.amendOrder(request, account, order, lotMargin, extraLots, extraCents);
@@ -622,7 +502,7 @@ final class Admission {
             lifecycle.amendOrder(request, account, order, lotMargin, 0, extraCents);
         } else {
             request.freezePrice = exposure.getLatestFreezePrice();
-            request.unfrozenLotLoss = exposure.getLatestUnfrozenLotLoss();
+
             lifecycle.amendOrder(request, account, order, exposure.getLatestLotMargin(), 0, 0);
         }
     }

@@ -41,7 +41,7 @@ final class CancelRelay {
      * their number, or 0. {@code shardGroup} responds to each once the order can no longer trade.
      */
     int relayCancels(AccountState account, int shardGroup, long changeNumber) {
-        if (markProbes.areAllCurrent() || account.claimedCloseReserve > 0 || closeCancels.isActive()) {
+        if (markProbes.areAllCurrent() || account.claimedReserve > 0 || closeCancels.isActive()) {
             return 0;
         }
         List<Order> endingOrders = orders.streamOrders(account)

@@ -73,7 +73,7 @@ final class CancelScan {
     private final Shortfalls shortfalls;
     private final CloseCancels closeCancels;
     private final ExemptCloses exemptCloses;
-    private final CreditCheck credit;
+
     private final StepPacer pacer;
     private final SlotScan<Pass> scan = new SlotScan<>(Pass::new);
 
@@ -87,9 +87,8 @@ final class CancelScan {
             Shortfalls shortfalls,
             CloseCancels closeCancels,
             ExemptCloses exemptCloses,
-            CreditCheck credit,
             StepPacer pacer) {
-        this.credit = credit;
+
         this.exemptCloses = exemptCloses;
         this.closeCancels = closeCancels;
         this.settings = settings;
@@ -225,8 +224,6 @@ final class CancelScan {
             return Reason.DISCONNECTED;
         } else if (exemptCloses.reviewOrder(order)) {
             return Reason.INSUFFICIENT_FUNDS;
-        } else if (!order.isOpening && !order.isExempt && credit.areClosesCancelled(order.account)) {
-            return Reason.CREDIT_UNAVAILABLE;
         }
         return shortfalls.visitOrder(order) ? Reason.SHORTFALL : Reason.NONE;
     }

@@ -2,33 +2,41 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.StepPacer;
-import io.tidemark.margin.LiveOrders;
+import io.tidemark.margin.CreditRanges;
 import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.UnfrozenLosses;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels closes until an account's close reserve fits a cap. Opening orders are closes here. It visits them from the oldest, and keeps each that fits together with
  * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several steps.
+ *
+ * <p>No cancel reaches an engine whose marks are stale, and the deficit may end with its return. So the orders there come first and stay,
+ * unless a shortfall or an operator's change needs their end.
  */
 final class CloseCancels {
-    /** Each visit may take a search of the portfolio. */
+    /** Each visit takes time linear in the portfolio. */
     private static final int MAX_VISITS_PER_ENTRY = 64;
 
     private static final class Review {
         final AccountState account;
 
-        /** The keys of the closes that are not visited yet, ascending. */
+        /** The keys of the closes that are not visited yet. */
         final Queue<Long> keys = new ArrayDeque<>();
 
-        LiveOrders keptOrders = LiveOrders.createEmpty();
+        PositionStore keptClosingLots = new PositionStore();
+        PositionStore keptOpeningLots = new PositionStore();
+
+        /** The key of the bisected order if it is kept, or 0. */
+        long keptBisectedKey;
+
         long maxCents;
         Reason reason = Reason.NONE;
 
@@ -43,7 +51,7 @@ final class CloseCancels {
     private final Contracts contracts;
     private final OrderTable orders;
     private final Holder holder;
-    private final FencedHedges fencedHedges;
+    private final ReserveNeeds needs;
     private final StepPacer pacer;
     private final EngineChannels engines;
 
@@ -54,13 +62,13 @@ final class CloseCancels {
             Contracts contracts,
             OrderTable orders,
             Holder holder,
-            FencedHedges fencedHedges,
+            ReserveNeeds needs,
             StepPacer pacer,
             EngineChannels engines) {
         this.contracts = contracts;
         this.orders = orders;
         this.holder = holder;
-        this.fencedHedges = fencedHedges;
+        this.needs = needs;
         this.pacer = pacer;
         this.engines = engines;
     }
@@ -112,9 +120,9 @@ final class CloseCancels {
         Snapshots.writeEach(output, reviews, review -> {
             output.writeInt(review.account.index);
             Snapshots.writeEach(output, review.keys, output::writeLong);
-            review.keptOrders.closing().writeTo(output);
-            review.keptOrders.opening().writeTo(output);
-            review.keptOrders.losses().writeAccount(review.account.index, output);
+            review.keptClosingLots.writeTo(output);
+            review.keptOpeningLots.writeTo(output);
+            output.writeLong(review.keptBisectedKey);
             output.writeLong(review.maxCents);
             output.writeShort(review.reason.value());
             output.writeBoolean(review.isRepeatDue);
@@ -125,9 +133,9 @@ final class CloseCancels {
         Snapshots.readEach(input, () -> {
             var review = new Review(accounts.getAccount(input.readInt()));
             Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
-            review.keptOrders =
-                    new LiveOrders(PositionStore.readFrom(input), PositionStore.readFrom(input), new UnfrozenLosses());
-            review.keptOrders.losses().readAccount(review.account.index, input);
+            review.keptClosingLots = PositionStore.readFrom(input);
+            review.keptOpeningLots = PositionStore.readFrom(input);
+            review.keptBisectedKey = input.readLong();
             review.maxCents = input.readLong();
             review.reason = Reason.get(input.readShort());
             review.isRepeatDue = input.readBoolean();
@@ -137,12 +145,14 @@ final class CloseCancels {
 
     private void startReview(Review review) {
         review.isRepeatDue = false;
-        review.keptOrders = LiveOrders.createEmpty();
+        review.keptClosingLots = new PositionStore();
+        review.keptOpeningLots = new PositionStore();
+        review.keptBisectedKey = 0;
         orders.streamOrders(review.account)
                 .filter(order -> order.isCountedByReserve() && order.epoch == holder.getEpoch())
-                .mapToLong(order -> order.key)
-                .sorted()
-                .forEach(review.keys::add);
+                .sorted(Comparator.comparing((Order order) -> canCancel(review, order))
+                        .thenComparingLong(order -> order.key))
+                .forEach(order -> review.keys.add(order.key));
     }
 
     /** Returns null if the close has ended, or is being cancelled. */
@@ -152,22 +162,48 @@ final class CloseCancels {
             return null;
         }
         addKeptLots(review, order, 1);
-        if (fencedHedges.computeNeed(review.account, review.keptOrders) > review.maxCents) {
+        long need = computeKeptNeed(review);
+        if (need > review.maxCents && canCancel(review, order)) {
             addKeptLots(review, order, -1);
-            engines.requestRemoval(order, review.reason);
+            if (need > computeKeptNeed(review)) {
+                engines.requestRemoval(order, review.reason);
+            } else {
+                addKeptLots(review, order, 1);
+            }
         }
         return order;
     }
 
+    private boolean canCancel(Review review, Order order) {
+        return review.reason == Reason.SHORTFALL
+                || review.account.awaitingChangeCount > 0
+                || engines.isResponsive(order.contract);
+    }
+
+    private long computeKeptNeed(Review review) {
+        CreditRanges ranges = needs.loadPositions(review.account);
+        ranges.addOrders(review.keptClosingLots, /* isOpening= */ false);
+        ranges.addOrders(review.keptOpeningLots, /* isOpening= */ true);
+        long key = review.keptBisectedKey;
+        Order bisected = key != 0 && key == review.account.bisectedOrderKey ? orders.getByKey(key) : null;
+        // A replace may have enlarged the order since its visit.
+        boolean isIncluded = bisected != null
+                && (bisected.isOpening ? review.keptOpeningLots : review.keptClosingLots)
+                                .getLots(bisected.account, bisected.contract, bisected.isLongSide())
+                        >= bisected.heldLots;
+        return needs.computeNeed(isIncluded ? bisected : null);
+    }
+
     private static void addKeptLots(Review review, Order order, long sign) {
-        order.addLotsTo(review.keptOrders, sign);
-        review.keptOrders
-                .losses()
-                .addLots(
-                        order.account,
-                        order.contract,
-                        /* isLong= */ !order.isBuy,
-                        order.reservedLotLoss,
-                        sign * order.reservedLossLots);
+        review.keptClosingLots.addLots(
+                order.account,
+                order.contract,
+                /* longSide= */ !order.isBuy,
+                order.isOpening ? 0 : sign * order.heldLots);
+        review.keptOpeningLots.addLots(
+                order.account, order.contract, /* longSide= */ order.isBuy, sign * order.reservedOpeningLots);
+        if (order.key == review.account.bisectedOrderKey) {
+            review.keptBisectedKey = sign > 0 ? order.key : 0;
+        }
     }
 }

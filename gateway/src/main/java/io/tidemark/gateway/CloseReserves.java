@@ -1,774 +1,524 @@
 package io.tidemark.gateway;
 
-import io.tidemark.escrow.ClaimResult;
+import static io.tidemark.margin.MarginMath.capCents;
+
 import io.tidemark.escrow.Holder;
-import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
-import io.tidemark.margin.CloseCalculator;
-import io.tidemark.margin.LiveOrders;
-import io.tidemark.margin.MarginMath;
-import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.CreditRanges;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.AllocationDecoder;
-import io.tidemark.protocol.wire.Reason;
-import io.tidemark.protocol.wire.ReserveGrantDecoder;
+import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps each account's <em>close reserve</em>: the funds for the largest increase of its requirement that its live closes can
- * cause, with the losses that they have not frozen. The reserve belongs to the account, because closes of opposite legs share it. An opening
- * order can undo a hedge too, so the reserve also counts what its lots can add beyond their margin.
+ * Keeps each account's <em>close reserve</em> at its {@linkplain ReserveNeeds need}. The shard grants the hedge credit of the
+ * {@linkplain ConfirmedPositions confirmed positions}, so that credit less the reserve must be at most the credit after any fills.
  *
- * <p>A fill that lowers the requirement can raise the need by as much, as when it opens a hedge of a position that has a resting close.
- * The shard withholds that margin until it has the {@link FillAcks acknowledgement}, and then grants what the slice lacked. Any other
- * deficit is claimed, and {@link CloseCancels} cancels closes if the claim fails.
+ * <p>One part of the reserve is frozen from the slice. The other is credit that the shard <em>withholds</em>, as when a fill opens a hedge
+ * behind a resting close. A confirmation changes the credit and both parts at once, and needs no funds, because a fill only narrows
+ * the possible positions. So only new marks or terms leave a deficit, which {@link ReserveReviews} resolves.
  *
- * <p>The exact reserve takes a search of the portfolio. While {@link CloseSearches} defers that, the reserve is an estimate: it
- * grows by a bound for each lot that is ordered or filled, and once by the portfolio's slack. It never exceeds the sum of that slack
- * and the bounds of the closes.
+ * <p>A large account keeps the linear need while that takes at most half of the idle slice.
  */
 final class CloseReserves {
-    /** The id of a reserve's claim is this plus the account. Smaller ids are of parked requests. */
-    static final long FIRST_CLAIM_ID = 1L << Integer.SIZE;
+    /** A confirmation takes time linear in the portfolio, here and at the shard. */
+    private static final long LARGE_CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** A channel selects another route about 400 ms after a link has broken, and a review starts 500 ms after a mark. */
-    private static final long MIN_CLAIM_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(470);
-
-    /** All groups start after an upgrade, and a shard allows a gateway as long for that. */
-    private static final long UPGRADE_CLAIM_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(120);
+    private enum Resize {
+        /** Keeps or takes the linear need if that is affordable. */
+        ORDINARY,
+        /** Releases what only the linear need requires. */
+        TIGHT,
+        /** Like {@link #ORDINARY}, without a budget for the bisection. Any deficit awaits funding. */
+        REVIEW
+    }
 
     private final AccountStates accounts;
-    private final Contracts contracts;
-    private final Positions positions;
+    private final OrderTable orders;
     private final Holder holder;
+    private final SampledMargins margins;
+    private final ConfirmedPositions confirmed;
+    private final ReserveNeeds needs;
     private final SpreadExits exits;
-    private final CloseSearches searches;
-    private final UnchargedFills unchargedFills;
-    private final CloseCancels cancels;
-    private final FencedHedges fencedHedges;
-    private final Consumer<GatewayMember> revaluationRequester;
+
+    private final List<AccountState> scheduledAccounts;
+
+    /** When the large ones of {@link #scheduledAccounts} are resized. */
+    private long scheduleDeadlineNs = StateMachine.NO_DEADLINE;
+
+    /** Whether an account has begun to await funding in this entry. */
+    private boolean hasNewDeficit;
+
+    private long nowNs;
 
     CloseReserves(
             AccountStates accounts,
-            Contracts contracts,
-            Positions positions,
+            OrderTable orders,
             Holder holder,
-            StepPermits permits,
-            FencedHedges fencedHedges,
-            CloseCancels cancels,
-            Consumer<GatewayMember> revaluationRequester) {
-        this.revaluationRequester = revaluationRequester;
-        this.fencedHedges = fencedHedges;
-        this.cancels = cancels;
+            SampledMargins margins,
+            ConfirmedPositions confirmed,
+            ReserveNeeds needs,
+            SpreadExits exits) {
         this.accounts = accounts;
-        this.contracts = contracts;
-        this.positions = positions;
+        this.orders = orders;
         this.holder = holder;
-        exits = new SpreadExits(contracts, positions, permits);
-        unchargedFills = new UnchargedFills(contracts, positions);
-        searches = new CloseSearches(positions, accounts.getAccounts().size());
+        this.margins = margins;
+        this.confirmed = confirmed;
+        this.needs = needs;
+        this.exits = exits;
+        scheduledAccounts = new ArrayList<>(accounts.getAccounts().size());
     }
 
-    /** Limits {@code cents} to just above any balance, so that a few such amounts can be added. */
-    static long capCents(long cents) {
-        return Math.min(cents, Money.MAX_CENTS + 1);
+    void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
     }
 
     SpreadExits getExits() {
         return exits;
     }
 
-    CloseSearches getSearches() {
-        return searches;
-    }
-
-    /** Returns the reserves of the member's accounts in the current epoch. */
-    long sumReserves(int member) {
-        GatewayMember state = accounts.findMember(member);
-        return state == null
-                ? 0
-                : state.accounts.stream()
-                        .filter(account -> account.closeReserveEpoch == holder.getEpoch())
-                        .mapToLong(account -> account.closeReserve)
-                        .sum();
-    }
-
-    /**
-     * Returns what a further order of {@code lots} adds to the need of the reserve. One that can raise the requirement also
-     * funds what the live closes lack, because it may fill in their place.
-     */
-    long computeAddedReserve(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
-        CloseCalculator calculator = contracts.getCloseCalculator();
-        PositionStore held = positions.getHeldLots();
-        if (account.isReserveEstimated) {
-            releaseExcess(account);
-        }
-        boolean hasFencedHedge = hasFencedHedge(account);
-        if (!hasFencedHedge && !account.holdsBothSides()) {
+    /** Returns what a further order of {@code lots} adds to the reserve. The order takes {@code otherCents} of the slice besides. */
+    long computeIncrease(
+            AccountState account, int contract, boolean isLong, boolean isOpening, int lots, long otherCents) {
+        if (!account.hasConfirmedLots) {
             return 0;
         }
-        dropFencedReserve(account);
-        boolean isDeferred = searches.isDeferred(account) && account.unfundedReserve == 0;
-        searches.recordSearch(account);
-        long fundedCents = account.closeReserve + account.requestedReserve - account.revokedReserve;
-        long need = isDeferred ? computeNeedWith(account, contract, isLong, isOpening, lots) : 0;
-        // This saves two passes over a large portfolio. An opening order then also funds what the marks have added,
-        // from idle funds.
-        if (isDeferred
-                && need - fundedCents
-                        <= (isOpening ? account.member.getFundsSlice().getIdle() : 0)) {
-            return Math.max(0, need - fundedCents);
-        }
-        if (!hasFencedHedge
-                && !calculator.canAddIncrease(
-                        held, positions.getLiveOrders(), account.index, contract, isLong, isOpening, lots)) {
+        margins.sampleMarksIfDue();
+        long bound = margins.getLinearBounds().computeBound(contract, isOpening, lots);
+        if (bound == 0) {
             return 0;
         }
-        need = isDeferred ? need : computeNeedWith(account, contract, isLong, isOpening, lots);
-        PositionStore closing = positions.getClosingLots();
-        long liveNeed = computeNeed(account);
-        boolean fundsDeficit = liveNeed > fundedCents
-                && !exits.tryKeepCloses(account, liveNeed - fundedCents)
-                && (isOpening || calculator.computeRelease(held, closing, account.index, contract, isLong, lots) < 0);
-        return Math.max(0, need - (fundsDeficit ? fundedCents : liveNeed));
-    }
-
-    /** Returns false if the reserve is the same without the account's opening orders. */
-    boolean mayFundOpeningOrders(AccountState account) {
-        PositionStore held = positions.getHeldLots();
-        LiveOrders orders = positions.getLiveOrders();
-        return orders.opening().getEntryCount(account.index) > 0
-                && (CloseCalculator.isLargePortfolio(held, account.index)
-                        || contracts.getCloseCalculator().sumOpeningExcess(held, orders, account.index) > 0);
-    }
-
-    /** Returns whether the next change of the reserve may do without a search. An estimate starts only from a funded reserve. */
-    boolean allowsEstimate(AccountState account) {
-        return searches.isDeferred(account)
-                && account.unfundedReserve == 0
-                && account.revokedReserve == 0
-                && !hasFencedHedge(account);
-    }
-
-    boolean hasFencedHedge(AccountState account) {
-        return fencedHedges.hasFencedHedge(account);
-    }
-
-    /** The account's last order of a fenced epoch ends the bounds of {@link FencedHedges}. */
-    void onFencedOrderEnded(AccountState account) {
-        if (hasReserve(account)) {
-            searches.scheduleSearch(account);
+        if (account.isLarge ? isOutdated(account) : needs.isLarge(account)) {
+            resizeReserve(account, Resize.ORDINARY);
         }
-    }
-
-    /** Returns what an estimate must add for a further order of {@code lots}, which each have {@code unfrozenLotLoss}. */
-    long computeEstimatedIncrease(
-            AccountState account, int contract, boolean isOpening, int lots, long unfrozenLotLoss) {
-        dropFencedReserve(account);
-        long slack = account.isReserveEstimated ? account.unfundedSlack : computeUnfundedSlack(account);
-        long maxReserve = account.isReserveEstimated ? account.maxReserve : computeMaxReserve(account);
-        return Math.min(
-                capCents(contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots)
-                        + slack
-                        + capCents(MarginMath.multiplySaturated(lots, unfrozenLotLoss))),
-                Math.max(0, maxReserve - account.closeReserve));
-    }
-
-    /** Follows the funding of {@link #computeEstimatedIncrease}, before the positions count the lots. */
-    void addEstimatedLots(AccountState account, int contract, boolean isOpening, int lots) {
-        startEstimate(account);
-        account.unfundedSlack = 0;
-        account.liveCloseBound = capCents(account.liveCloseBound
-                + contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots));
-    }
-
-    /**
-     * Releases what the estimates of a member hold in excess.
-     *
-     * @param isRefillExpected whether only the slice is short, so that an account beyond its rate of searches keeps its estimate
-     */
-    void releaseEstimates(GatewayMember member, boolean isRefillExpected) {
-        List<AccountState> scheduledAccounts = searches.getScheduledAccounts();
-        for (int index = 0; member.scheduledSearchCount > 0 && index < scheduledAccounts.size(); index++) {
-            AccountState account = scheduledAccounts.get(index);
-            if (account.member == member
-                    && account.isReserveEstimated
-                    && (!isRefillExpected || searches.tryChargeSearch(account))) {
-                releaseExcess(account);
+        if (account.isLarge && account.unfundedReserve == 0) {
+            long increase = Math.max(0, ReserveNeeds.computeLinearNeed(account, bound) - account.getUsableReserve());
+            if (2 * increase + otherCents <= getIdleFunds(account)) {
+                setLinear(account, true);
+                return increase;
             }
         }
+        long need = computeRangeNeed(account, contract, isLong, isOpening, lots);
+        return toIncrease(account, contract, isLong, isOpening, lots, need, otherCents);
     }
 
-    /** Replaces the estimates that are due by exact reserves. */
-    void adjustDueReserves() {
-        for (AccountState account = searches.pollDueAccount(); account != null; account = searches.pollDueAccount()) {
-            adjustReserve(account);
-        }
-    }
-
-    /** Returns whether the account has closes that are neither funded nor allowed without funds. */
-    boolean awaitsFunding(AccountState account) {
-        return account.unfundedReserve > 0
-                && account.closeReserveEpoch == holder.getEpoch()
-                && !exits.tryKeepCloses(account, account.unfundedReserve);
-    }
-
-    /** Cancels closes of the account, so that its reserve falls by at least {@code cents}. */
-    void revokeReserve(AccountState account, long cents) {
-        long maxCents = Math.max(0, account.closeReserve - cents);
-        // The marks may have moved so that the closes need less.
-        releaseExcess(account);
-        if (account.closeReserve > maxCents) {
-            account.revokedReserve = Math.max(account.revokedReserve, account.closeReserve - maxCents);
-            cancels.cancelExcess(account, maxCents, Reason.SHORTFALL);
-        }
-    }
-
-    /** Follows an {@code Allocation} that the holder has applied. A sweep must find all that the closes do not need. */
-    void onAllocation(AllocationDecoder allocation) {
-        if (allocation.allowance() == 0 && ResourceIds.isFunds(allocation.resource())) {
-            GatewayMember member = accounts.findMember(ResourceIds.getOwner(allocation.resource()));
-            if (member != null) {
-                releaseEstimates(member, /* isRefillExpected= */ false);
-            }
-        }
-    }
-
-    /** Returns the unfrozen loss of each lot of a new close. It adds nothing to the need of the reserve. */
-    long computeUnfrozenLoss(AccountState account, int contract, boolean isLong, int lots, long price) {
-        return contracts
-                .getCloseCalculator()
-                .computeUnfrozenLoss(
-                        positions.getHeldLots(),
-                        positions.getLiveOrders(),
-                        account.index,
-                        contract,
-                        isLong,
-                        lots,
-                        price);
-    }
-
-    /** Returns the unfrozen loss of each of the open {@code lots} of a further version. It adds nothing to the need of the reserve. */
-    long computeUnfrozenLoss(Order close, int lots, long price) {
-        return contracts
-                .getCloseCalculator()
-                .computeReplacedLoss(
-                        positions.getHeldLots(),
-                        positions.getLiveOrders(),
-                        close.account,
-                        close.contract,
-                        close.isLongSide(),
-                        lots,
-                        price,
-                        close.heldLots,
-                        close.reservedLossLots,
-                        close.reservedLotLoss);
-    }
-
-    /** Returns the most that the released margin can secure of the loss of a lot that has frozen {@code lotFreeze}. */
-    long computeMaxUnfrozenLoss(int contract, boolean isLong, long price, long lotFreeze) {
-        long excess = contracts.getCloseCalculator().computeExcessLoss(contract, isLong, price);
-        return Math.max(0, Math.min(excess - lotFreeze, contracts.getPortfolio().getLotMargin(contract)));
-    }
-
-    /** Makes the reserve count {@code lotLoss} for {@code lots} of {@code close}, and returns whether that is a change. */
-    boolean setUnfrozenLoss(AccountState account, Order close, long lotLoss, int lots) {
-        if (lotLoss == close.reservedLotLoss && lots == close.reservedLossLots) {
-            return false;
-        }
-        if (account.isReserveEstimated && close.reservedLossLots == 0) {
-            account.liveCloseBound =
-                    capCents(account.liveCloseBound + capCents(MarginMath.multiplySaturated(lots, lotLoss)));
-        }
-        positions.setUnfrozenLoss(close, lotLoss, lots);
-        return true;
-    }
-
-    /** Returns the loss of each of {@code lots} beyond the margin that it releases. A replaced order has {@code ownLots} reserved. */
-    long computeSecuredLoss(AccountState account, int contract, boolean isLong, int lots, int ownLots, long price) {
-        if (contracts.computeLoss(contract, /* isBuy= */ !isLong, price) == 0) {
-            return 0;
-        }
-        positions.getClosingLots().addLots(account.index, contract, isLong, -ownLots);
-        CloseCalculator calculator = contracts.getCloseCalculator();
-        long lotLoss = calculator.computeExcessLoss(contract, isLong, price)
-                - calculator.computeReleasedLoss(
-                        positions.getHeldLots(),
-                        positions.getClosingLots(),
-                        account.index,
-                        contract,
-                        isLong,
-                        lots,
-                        price);
-        positions.getClosingLots().addLots(account.index, contract, isLong, ownLots);
-        return lotLoss;
+    /** Returns the need with a further order of {@code lots}, without a bisection. */
+    long computeRangeNeed(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
+        return loadOrders(account, contract, isLong, isOpening, lots).computeReserve();
     }
 
     /**
-     * Judges a close for which {@link #computeAddedReserve} is {@code addedCents}, and whose funds were refused with {@code denial}, as a step out of a spread.
+     * Returns the need with {@code lots} more lots and one bisected order: {@code bisected}, or the further order if that is null.
      *
-     * @return {@code NONE} if it is recorded as one, {@link Request#PARKED} while it waits for the permit, or {@code denial}
+     * @param lotMargin of the further order, or of the further version of {@code replaced}
      */
-    Reason judgeStep(
-            Request request,
+    long computeBisectedNeed(
             AccountState account,
             int contract,
             boolean isLong,
+            boolean isOpening,
             int lots,
-            long addedCents,
-            Reason denial) {
-        if (!exits.canTakeStep(account)) {
-            return denial;
+            long lotMargin,
+            @Nullable Order replaced,
+            @Nullable Order bisected) {
+        CreditRanges ranges = loadOrders(account, contract, isLong, isOpening, lots);
+        if (!ReserveNeeds.tryChargeBisection(account, nowNs)) {
+            return ranges.computeReserve();
+        } else if (bisected == null) {
+            return ranges.computeBisectedReserve(contract, isLong, isOpening, lots, Math.max(0, -lotMargin));
         }
-        long deficit = Math.max(0, computeDeficit(account));
-        long increase = deficit == 0
-                ? addedCents
-                : Math.max(
-                        0,
-                        computeNeedWith(account, contract, isLong, /* isOpening= */ false, lots)
-                                - computeNeed(account));
-        return switch (exits.addStep(account, contract, isLong, lots, deficit, increase)) {
-            case ADDED -> {
-                account.unfundedReserve = deficit + increase;
-                yield Reason.NONE;
-            }
-            case AWAITS_PERMIT -> {
-                if (request.permitDeadlineNs == 0 && !request.isOvertaking) {
-                    request.permitDeadlineNs = searches.getNowNs() + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
-                }
-                yield request.isOvertaking || searches.getNowNs() < request.permitDeadlineNs ? Request.PARKED : denial;
-            }
-            case REFUSED -> denial;
-        };
-    }
-
-    /** Adds {@code cents} that the caller has taken from the slice, for closes that the positions already count. */
-    void addReserve(AccountState account, long cents) {
-        if (cents > 0) {
-            dropFencedReserve(account);
-            changeReserve(account, cents);
-            if (account.unfundedReserve > 0) {
-                account.unfundedReserve = Math.max(0, computeDeficit(account));
-            }
-        }
-    }
-
-    /** Follows the end of {@code lots} of an order without a fill, and returns the cents that this releases. */
-    long onLotsReleased(AccountState account, int contract, boolean isOpening, int lots) {
-        if (isOpening
-                && account.closingLots > 0
-                && !contracts.getCloseCalculator().canExceedLotMargin(contract)) {
-            return 0;
-        }
-        if (!canEstimate(account) || account.member.getFundsSlice().getIdle() == 0) {
-            return releaseExcess(account);
-        }
-        removeBound(account, contracts.getCloseCalculator().computeUnfrozenBound(contract, isOpening, lots));
-        long excess = Math.max(0, account.closeReserve - account.liveCloseBound - account.filledCloseBound);
-        changeReserve(account, -excess);
-        holder.releaseCredit(account.member.getFundsSlice(), excess, holder.getEpoch());
-        return excess;
+        return bisected == replaced
+                ? needs.computeNeed(bisected, isOpening == bisected.isOpening ? lots : 0, lotMargin)
+                : needs.computeNeed(bisected);
     }
 
     /**
-     * Follows a fill that the positions already include. Returns the cents to request from the shard.
-     *
-     * @param isWithheld whether the shard withholds the margin that the fill frees, for the current epoch
-     * @param hadUnfrozenLoss whether the reserve counted a loss for the lots, which no estimate follows
-     * @param lossCents the part of that loss that the fill has incurred
+     * Returns what a further order must add for {@code need}. One that can remove credit also funds what the live orders lack, because it
+     * may fill in their place.
      */
-    long onFilled(
+    long toIncrease(
             AccountState account,
-            Order order,
+            int contract,
+            boolean isLong,
+            boolean isOpening,
             int lots,
-            long price,
-            boolean isWithheld,
-            boolean hadUnfrozenLoss,
-            long lossCents) {
+            long need,
+            long otherCents) {
+        long increase = Math.max(0, need - account.getUsableReserve());
+        if (increase == 0 || increase + otherCents <= getIdleFunds(account)) {
+            return increase;
+        }
+        if (isOutdated(account)) {
+            resizeReserve(account, Resize.TIGHT);
+        }
+        long addedNeed = Math.max(0, need - account.getReserve() - account.unfundedReserve);
+        if (account.unfundedReserve > 0 && exits.allowsDeficit(account, getBisectedOrder(account))) {
+            return addedNeed;
+        }
+        if (addedNeed == 0) {
+            CreditRanges ranges = needs.loadPositions(account);
+            ranges.addOrder(contract, isLong, isOpening, lots);
+            if (lots > 0 && ranges.computeReserve() == 0) {
+                return 0;
+            }
+        }
+        return Math.max(0, need - account.getUsableReserve());
+    }
+
+    @Nullable
+    Order getBisectedOrder(AccountState account) {
+        return account.bisectedOrderKey == 0 ? null : orders.getByKey(account.bisectedOrderKey);
+    }
+
+    /** Follows the addition of {@code lots} to an order, for which the caller has taken {@code cents} from the slice. */
+    void onLotsOrdered(AccountState account, int contract, boolean isOpening, int lots, long cents) {
+        if (account.isLarge) {
+            account.orderedBound =
+                    capCents(account.orderedBound + margins.getLinearBounds().computeBound(contract, isOpening, lots));
+        }
+        if (cents > 0) {
+            changeReserve(account, cents, /* withheldCents= */ 0);
+            if (account.unfundedReserve > 0) {
+                account.unfundedReserve = Math.max(0, account.unfundedReserve - cents);
+                scheduleResize(account);
+            }
+        }
+    }
+
+    /** Follows the addition of a step or of an exempt close, which the reserve may not cover. */
+    void onUnfundedClose(AccountState account) {
+        setLinear(account, false);
+        resizeReserve(account, Resize.REVIEW);
+    }
+
+    /** Follows the end of {@code lots} of an order without a fill, and returns the cents that this releases into the slice. */
+    long onLotsReleased(AccountState account, int contract, boolean isOpening, int lots) {
+        long bound = account.isLarge || account.hasReserve()
+                ? margins.getLinearBounds().computeBound(contract, isOpening, lots)
+                : 0;
+        if (bound == 0) {
+            return 0;
+        }
+        if (!account.isLinear || isOutdated(account) || account.orderedBound > Money.MAX_CENTS) {
+            return resizeReserve(account, Resize.ORDINARY);
+        }
+        account.orderedBound -= bound;
+        long excess = Math.max(0, account.getReserve() - ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0));
+        long releasedCents = Math.min(excess, account.closeReserve);
+        changeReserve(account, -releasedCents, /* withheldCents= */ 0);
+        holder.releaseCredit(account.member.getFundsSlice(), releasedCents, holder.getEpoch());
+        if (excess > releasedCents) {
+            scheduleResize(account);
+        }
+        return releasedCents;
+    }
+
+    /**
+     * Follows a fill that the positions already include. Its lots count as ordered until they are confirmed.
+     *
+     * @param retainedCents what the shard withholds of the margin that the fill releases
+     */
+    void onFilled(AccountState account, Order order, int lots, long price, long retainedCents) {
         if (account.isExitingSpread) {
             exits.onFilled(account, order, lots, price);
-        } else if (account.closingLots == 0 && !hasReserve(account)) {
-            return 0;
         }
-        dropFencedReserve(account);
-        if (order.epoch == holder.getEpoch()) {
-            unchargedFills.addFill(order, lots);
+        if (retainedCents > 0 && order.epoch == holder.getEpoch()) {
+            changeReserve(account, /* frozenCents= */ 0, retainedCents);
         }
-        if (!canEstimate(account)) {
-            if (account.isExitingSpread) {
-                // The trade may move the marks, which arrive later.
-                searches.scheduleSearch(account);
-            }
-        } else if (!hadUnfrozenLoss && tryEstimateFill(account, order, lots)) {
-            return 0;
-        }
-        chargeFills(account, order.epoch == holder.getEpoch() ? lossCents : 0);
-        long deficit = computeDeficit(account);
-        // A new mark or an inexact bound can raise the need by more than the fill has freed.
-        long freedCents = isWithheld && !exits.isExempt(account.member) && deficit > account.unfundedReserve
-                ? Math.min(deficit - account.unfundedReserve, computeFreedMargin(order, lots))
-                : 0;
-        long requestedCents = freedCents;
-        if (freedCents > 0 && holder.tryTake(account.member.getFundsSlice(), freedCents)) {
-            changeReserve(account, freedCents);
-            requestedCents = 0;
-        }
-        account.requestedReserve += requestedCents;
-        account.filledCloseBound = account.closeReserve;
-        coverDeficit(account, deficit - freedCents);
-        return requestedCents;
-    }
-
-    void onGrant(ReserveGrantDecoder grant) {
-        if (grant.epoch() == holder.getEpoch()) {
-            AccountState account = accounts.getAccount(grant.account());
-            account.requestedReserve -= grant.requestedAmount();
-            changeReserve(account, grant.amount());
-            // Closes may have filled on the requested amount.
-            account.filledCloseBound = account.closeReserve;
-            adjustReserve(account);
+        if (account.hasConfirmedLots || account.holdsBothSides() || account.hasReserve()) {
+            account.hasUnconfirmedLots = true;
+            scheduleResize(account);
         }
     }
 
-    void onClaimResolved(AccountState account, ClaimResult result) {
-        long claimedCents = account.claimedCloseReserve;
-        account.claimedCloseReserve = 0;
-        if (result == ClaimResult.GRANTED) {
-            dropFencedReserve(account);
-            changeReserve(account, claimedCents);
-        }
-        long deficit = computeDeficit(account);
-        if (result == ClaimResult.GRANTED) {
-            coverDeficit(account, deficit);
-        } else if (result == ClaimResult.DENIED && (deficit < claimedCents || account.followsEarlierRequest)) {
-            // A cancel may have lowered the deficit to an amount that the member has. The deadline stays.
-            applySearch(account, deficit);
-            if (deficit > 0) {
-                claimDeficit(account, deficit, /* followsEarlierRequest= */ false);
-            }
-        } else {
-            cancelUnfundedCloses(account, deficit, result);
-        }
-    }
-
-    void writeSnapshot(DataOutput output) throws IOException {
-        List<AccountState> holdingAccounts = accounts.getAccounts().stream()
-                .filter(account -> account.closeReserve > 0
-                        || account.claimedCloseReserve > 0
-                        || account.requestedReserve > 0
-                        || account.unfundedReserve > 0
-                        || unchargedFills.hasFills(account))
-                .toList();
-        Snapshots.writeEach(output, holdingAccounts, account -> {
-            output.writeInt(account.index);
-            output.writeLong(account.closeReserve);
-            output.writeLong(account.claimedCloseReserve);
-            output.writeInt(account.closeReserveEpoch);
-            Snapshots.writeLongs(output, account.requestedReserve, account.unfundedReserve, account.revokedReserve);
-            output.writeLong(account.claimedCloseReserve > 0 ? account.reserveDeadlineNs : 0);
-            output.writeBoolean(account.claimedCloseReserve > 0 && account.followsEarlierRequest);
-        });
-        exits.writeSnapshot(output);
-        searches.writeSnapshot(output, accounts);
-        unchargedFills.writeSnapshot(output);
-    }
-
-    void readSnapshot(DataInput input) throws IOException {
-        Snapshots.readEach(input, () -> {
-            AccountState account = accounts.getAccount(input.readInt());
-            account.closeReserve = input.readLong();
-            account.claimedCloseReserve = input.readLong();
-            account.closeReserveEpoch = input.readInt();
-            account.requestedReserve = input.readLong();
-            account.unfundedReserve = input.readLong();
-            account.revokedReserve = input.readLong();
-            account.reserveDeadlineNs = input.readLong();
-            account.followsEarlierRequest = input.readBoolean();
-        });
-        exits.readSnapshot(input, accounts);
-        searches.readSnapshot(input, accounts);
-        unchargedFills.readSnapshot(input);
-    }
-
-    /** Makes the reserve exact, or cancels the closes that it cannot fund. */
-    void adjustReserve(AccountState account) {
-        coverDeficit(account, computeDeficit(account));
-    }
-
-    /** Like {@link #adjustReserve}, for orders that have rested without the reserve under an earlier release. */
-    void adjustUpgradedReserve(AccountState account) {
-        coverDeficit(account, computeDeficit(account), UPGRADE_CLAIM_TIMEOUT_NS);
-    }
-
-    /** Releases exactly what the reserve does not need, and returns that amount. */
-    long releaseExcess(AccountState account) {
-        if (!hasReserve(account) && !account.isExitingSpread) {
-            return 0;
-        }
-        long deficit = computeDeficit(account);
-        long excess = applySearch(account, deficit);
-        if (deficit <= 0) {
-            abandonClaim(account);
-        }
-        return excess;
-    }
-
-    private void coverDeficit(AccountState account, long deficit) {
-        coverDeficit(account, deficit, MIN_CLAIM_TIMEOUT_NS);
-    }
-
-    /** A smaller claim keeps the deadline of the one that it replaces, so that fills cannot postpone the cancels. */
-    private void coverDeficit(AccountState account, long deficit, long minTimeoutNs) {
-        applySearch(account, deficit);
-        if (account.claimedCloseReserve == 0) {
-            account.reserveDeadlineNs = Math.max(holder.getParkDeadlineNs(), searches.getNowNs() + minTimeoutNs);
-        } else if (deficit >= account.claimedCloseReserve) {
-            return;
-        }
-        abandonClaim(account);
-        if (deficit > 0) {
-            claimDeficit(account, deficit, holder.isAwaitingCredit(account.member.getFundsSlice()));
-        }
-    }
-
-    private void claimDeficit(AccountState account, long deficit, boolean followsEarlierRequest) {
-        Slice funds = account.member.getFundsSlice();
-        // A fill may have freed margin at the ledger, which an earlier denial does not include.
-        holder.expireDenial(funds);
-        ClaimResult result =
-                holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, account.reserveDeadlineNs);
-        switch (result) {
-            case GRANTED -> {
-                changeReserve(account, deficit);
-                account.unfundedReserve = 0;
-            }
-            case PENDING -> {
-                account.claimedCloseReserve = deficit;
-                account.followsEarlierRequest = followsEarlierRequest;
-                revaluationRequester.accept(account.member);
-            }
-            default -> cancelUnfundedCloses(account, deficit, result);
-        }
-    }
-
-    private static boolean hasReserve(AccountState account) {
-        return account.closeReserve > 0
-                || account.claimedCloseReserve > 0
-                || account.unfundedReserve > 0
-                || account.isReserveEstimated;
-    }
-
-    /** Returns the margin that a fill of {@code lots} has collected, less what it has added to the requirement. */
-    private long computeFreedMargin(Order order, int lots) {
-        PortfolioCalculator portfolio = contracts.getPortfolio();
-        PositionStore held = positions.getHeldLots();
-        int change = order.isOpening ? lots : -lots;
-        held.addLots(order.account, order.contract, order.isLongSide(), -change);
-        long before = capCents(portfolio.computeRequirement(held, order.account));
-        held.addLots(order.account, order.contract, order.isLongSide(), change);
-        long collected = order.isOpening
-                ? capCents(MarginMath.multiplySaturated(lots, portfolio.getLotMargin(order.contract)))
-                : 0;
-        return Math.max(0, before + collected - capCents(portfolio.computeRequirement(held, order.account)));
-    }
-
-    private boolean canEstimate(AccountState account) {
-        return account.closingLots > 0 && allowsEstimate(account);
-    }
-
-    /** Returns false if the slice lacks what the fill adds to the estimate, or the estimate is at its cap, which a fill moves. */
-    private boolean tryEstimateFill(AccountState account, Order order, int lots) {
-        boolean disregardsSpreads = contracts.getCloseCalculator().disregardsSpreads();
-        if (account.isReserveEstimated ? account.closeReserve >= account.maxReserve : disregardsSpreads) {
+    /** Precedes the removal of {@code order}, which holds nothing. Returns whether the account takes orders again after a fence. */
+    boolean onOrderEnded(AccountState account, Order order) {
+        account.bisectedOrderKey = account.bisectedOrderKey == order.key ? 0 : account.bisectedOrderKey;
+        if (account.fencedOrderCount == 0 || order.epoch == holder.getEpoch() || --account.fencedOrderCount > 0) {
             return false;
         }
-        long bound = contracts.getCloseCalculator().computeBound(order.contract, lots);
-        long closedBound = contracts.getCloseCalculator().computeUnfrozenBound(order.contract, order.isOpening, lots);
-        removeBound(account, closedBound);
-        account.maxReserve = Long.MAX_VALUE;
-        account.filledCloseBound = capCents(account.filledCloseBound + closedBound);
-        // Any fill can lower the current requirement, and an opening one can also raise the worst.
-        long riseCents = order.isOpening ? 2 * bound : bound;
-        long addedSlack = order.isOpening ? contracts.getCloseCalculator().computeAddedSlack(order.contract, lots) : 0;
-        if (disregardsSpreads) {
-            // No bound covers the credits that a fill can add.
-            riseCents = computeFreedMargin(order, lots);
-            addedSlack = riseCents + bound;
-        }
-        account.liveCloseBound = capCents(account.liveCloseBound + addedSlack);
-        long extraCents = Math.min(
-                riseCents + account.unfundedSlack,
-                account.liveCloseBound + account.filledCloseBound - account.closeReserve);
-        if (extraCents > 0 && !holder.tryTake(account.member.getFundsSlice(), extraCents)) {
-            return false;
-        }
-        addReserve(account, extraCents);
-        account.unfundedSlack = 0;
+        confirmPositions(account);
         return true;
     }
 
-    /** Removes the {@code bound} of lots that the positions no longer count as closing. */
-    private void removeBound(AccountState account, long bound) {
-        account.liveCloseBound = Math.max(0, account.liveCloseBound - bound);
-        startEstimate(account);
+    /** Confirms the account's positions at once, unless it awaits fenced orders. */
+    void confirmPositions(AccountState account) {
+        account.hasUnconfirmedLots = true;
+        resizeReserve(account, Resize.ORDINARY);
     }
 
-    /** Takes no funds. The next order or fill funds the slack. */
-    void startEstimate(AccountState account) {
-        dropFencedReserve(account);
-        if (!account.isReserveEstimated) {
-            account.isReserveEstimated = true;
-            account.unfundedSlack = computeUnfundedSlack(account);
-            account.liveCloseBound = Math.max(account.closeReserve, computeMaxNeed(account));
-            account.maxReserve = computeMaxReserve(account);
-            searches.scheduleSearch(account);
-            countEstimate(account);
+    /** Resizes the reserve after new marks or terms, so that {@link #awaitsFunding} shows any deficit. */
+    void reviewReserve(AccountState account) {
+        resizeReserve(account, Resize.REVIEW);
+    }
+
+    /** Like {@link #reviewReserve}, and takes the credit that new spreads add to {@code previousCredit} for the reserve. */
+    void reviewReserve(AccountState account, long previousCredit) {
+        resizeReserve(account, Resize.REVIEW, previousCredit);
+    }
+
+    /** Confirms the fills of the member's accounts, and releases what only their linear needs require. */
+    void releaseEstimates(GatewayMember member) {
+        for (int index = 0; index < scheduledAccounts.size(); index++) {
+            if (scheduledAccounts.get(index).member == member) {
+                resizeReserve(scheduledAccounts.get(index), Resize.TIGHT);
+            }
+        }
+        for (int index = 0; member.linearReserve > 0 && index < member.accounts.size(); index++) {
+            if (member.accounts.get(index).isLinear) {
+                resizeReserve(member.accounts.get(index), Resize.TIGHT);
+            }
         }
     }
 
-    /** The worst and the current requirement can each exceed the bounds of later fills by the slack. */
-    private long computeUnfundedSlack(AccountState account) {
-        CloseCalculator calculator = contracts.getCloseCalculator();
-        PositionStore held = positions.getHeldLots();
-        long slack = calculator.disregardsSpreads()
-                ? calculator.computeIncreaseWithoutCredits(held, positions.getLiveOrders(), account.index)
-                        - account.closeReserve
-                : 2 * calculator.computeSlack(held, account.index);
-        return Math.max(0, Math.min(slack, computeMaxNeed(account) - account.closeReserve));
-    }
-
-    private long computeMaxNeed(AccountState account) {
-        return contracts
-                .getCloseCalculator()
-                .computeLinearIncrease(positions.getHeldLots(), positions.getLiveOrders(), account.index);
-    }
-
-    private long computeMaxReserve(AccountState account) {
-        return contracts
-                .getCloseCalculator()
-                .computeMaxIncrease(positions.getHeldLots(), positions.getLiveOrders(), account.index);
-    }
-
-    /** Ends the estimate after a search that found {@code deficit}, frees any excess and returns its amount. */
-    private long applySearch(AccountState account, long deficit) {
-        long excess = Math.max(0, -deficit - account.requestedReserve);
-        if (excess > 0) {
-            // The ledger collects the increase that fills have caused, so no order may reuse those funds first.
-            long slack = account.isReserveEstimated && account.filledCloseBound > 0
-                    ? contracts.getCloseCalculator().computeSlack(positions.getHeldLots(), account.index)
-                    : 0;
-            long filledCents = Math.min(excess, account.filledCloseBound + slack);
-            changeReserve(account, -excess);
-            holder.returnCredit(account.member.getFundsSlice(), filledCents, holder.getEpoch());
-            holder.releaseCredit(account.member.getFundsSlice(), excess - filledCents, holder.getEpoch());
+    /** Releases all that the member's reserves do not need at the latest marks. */
+    void releaseExcess(GatewayMember member) {
+        margins.sampleMarks();
+        for (AccountState account : member.accounts) {
+            if (account.getReserve() > 0 || account.hasUnconfirmedLots) {
+                resizeReserve(account, Resize.TIGHT);
+            }
         }
-        account.unfundedReserve = Math.max(0, deficit);
-        account.isReserveEstimated = false;
-        account.unfundedSlack = 0;
-        account.liveCloseBound = 0;
-        account.filledCloseBound = 0;
-        account.maxReserve = 0;
-        countEstimate(account);
-        if (account.isExitingSpread) {
-            exits.reviewExit(account, account.unfundedReserve);
-        }
-        return excess;
     }
 
-    private void cancelUnfundedCloses(AccountState account, long deficit, ClaimResult failure) {
-        if (deficit > 0 && !exits.tryKeepCloses(account, deficit)) {
-            cancels.cancelExcess(
-                    account,
-                    account.closeReserve + account.requestedReserve,
-                    failure == ClaimResult.DENIED ? Reason.INSUFFICIENT_FUNDS : Reason.CREDIT_UNAVAILABLE);
+    /** Returns whether the account has orders that are neither funded nor allowed without funds. */
+    boolean awaitsFunding(AccountState account) {
+        return account.isDeficitDue && !exits.allowsDeficit(account, getBisectedOrder(account));
+    }
+
+    boolean isOutdated(AccountState account) {
+        return account.hasConfirmedLots && account.marginVersion != margins.getVersion();
+    }
+
+    /** Returns whether a resize has found a deficit since the previous call. */
+    boolean pollNewDeficit() {
+        boolean result = hasNewDeficit;
+        hasNewDeficit = false;
+        return result;
+    }
+
+    /** Adds {@code cents} that the shard has lent for the reserve. */
+    void addGrant(AccountState account, long cents) {
+        changeReserve(account, cents, /* withheldCents= */ 0);
+        resizeReserve(account, Resize.REVIEW);
+    }
+
+    /** Drops the account's reserve, which the shard reclaims with its epoch. */
+    void dropReserve(AccountState account) {
+        changeReserve(account, -account.closeReserve, -account.withheldCredit);
+        confirmed.clearLots(account);
+        account.hedgeCredit = 0;
+        account.isLarge = false;
+        account.linearSlack = 0;
+        account.orderedBound = 0;
+        account.isLinear = false;
+        account.unfundedReserve = 0;
+        account.isDeficitDue = false;
+        account.carriedDeficit = 0;
+        account.bisectedOrderKey = 0;
+    }
+
+    /** Confirms the first positions after an upgrade. The orders keep what they lack under today's rule as a carried deficit. */
+    void adoptReserve(AccountState account) {
+        account.hasUnconfirmedLots = true;
+        account.carriedDeficit = Long.MAX_VALUE;
+        resizeReserve(account, Resize.REVIEW, /* previousCredit= */ Long.MAX_VALUE);
+    }
+
+    /** Must precede the holder's end of the entry. */
+    void resizeScheduledReserves() {
+        int keptCount = 0;
+        for (int index = 0; index < scheduledAccounts.size(); index++) {
+            AccountState account = scheduledAccounts.get(index);
+            if (account.isLarge && nowNs < scheduleDeadlineNs && getIdleFunds(account) > 0) {
+                scheduledAccounts.set(keptCount++, account);
+            } else {
+                account.isResizeScheduled = false;
+                resizeReserve(account, Resize.ORDINARY);
+            }
         }
+        while (scheduledAccounts.size() > keptCount) {
+            scheduledAccounts.remove(scheduledAccounts.size() - 1);
+        }
+        scheduleDeadlineNs = keptCount == 0 ? StateMachine.NO_DEADLINE : scheduleDeadlineNs;
+    }
+
+    long getNextDeadlineNs() {
+        return scheduleDeadlineNs;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        confirmed.writeSnapshot(output);
+        for (AccountState account : accounts.getAccounts()) {
+            account.writeReserve(output);
+        }
+        for (GatewayMember member : accounts.getMembers()) {
+            output.writeLong(member.bisectionChargeEndNs);
+        }
+        Snapshots.writeEach(output, scheduledAccounts, account -> output.writeInt(account.index));
+        output.writeLong(scheduleDeadlineNs);
+        exits.writeSnapshot(output);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        confirmed.readSnapshot(input);
+        for (AccountState account : accounts.getAccounts()) {
+            account.readReserve(input);
+            account.member.withheldCredit += account.withheldCredit;
+            account.member.linearReserve += account.isLinear ? account.getReserve() : 0;
+        }
+        for (GatewayMember member : accounts.getMembers()) {
+            member.bisectionChargeEndNs = input.readLong();
+        }
+        Snapshots.readEach(input, () -> scheduleResize(accounts.getAccount(input.readInt())));
+        scheduleDeadlineNs = input.readLong();
+        exits.readSnapshot(input, accounts);
+    }
+
+    /** Starts a computation with the live orders and a further one. The ranges require that all fills are confirmed. */
+    private CreditRanges loadOrders(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
+        margins.sampleMarksIfDue();
+        if (account.isLinear || account.hasUnconfirmedLots) {
+            resizeReserve(account, Resize.TIGHT);
+        }
+        needs.loadPositions(account);
+        CreditRanges ranges = needs.addLiveOrders();
+        ranges.addOrder(contract, isLong, isOpening, lots);
+        return ranges;
+    }
+
+    private long resizeReserve(AccountState account, Resize kind) {
+        long previousCredit = Long.MAX_VALUE;
+        if (account.hasUnconfirmedLots) {
+            previousCredit = isOutdated(account) ? needs.loadPositions(account).getMaxCredit() : account.hedgeCredit;
+        }
+        return resizeReserve(account, kind, previousCredit);
     }
 
     /**
-     * Returns to the shard what the latest fills and their {@code lossCents} have used of the reserve. Steps and exempt closes need no
-     * reserve, and without live closes the search returns all of it.
+     * Confirms the account's fills and sets its reserve to its need, as far as that takes no claim. Returns the cents that become idle.
+     *
+     * @param previousCredit the credit that the shard grants so far, or {@code Long.MAX_VALUE} if that is the current one
      */
-    private void chargeFills(AccountState account, long lossCents) {
-        dropFencedReserve(account);
-        if (lossCents == 0 && !unchargedFills.hasFills(account)) {
-            return;
-        }
-        if (account.closeReserve > 0
-                && account.closingLots > 0
-                && !account.isExitingSpread
-                && !exits.isExempt(account.member)) {
-            long cents =
-                    Math.min(account.closeReserve, Math.max(0, unchargedFills.computeIncrease(account) + lossCents));
-            account.filledCloseBound = Math.max(0, account.filledCloseBound - cents);
-            changeReserve(account, -cents);
-            holder.returnCredit(account.member.getFundsSlice(), cents, holder.getEpoch());
-        }
-        unchargedFills.removeFills(account);
-    }
-
-    /** Charges the latest fills, and returns what the live closes need beyond the frozen and the requested cents, which may be negative. */
-    private long computeDeficit(AccountState account) {
-        chargeFills(account, /* lossCents= */ 0);
-        return computeNeed(account) - account.closeReserve - account.requestedReserve;
-    }
-
-    private long computeNeed(AccountState account) {
-        dropFencedReserve(account);
-        if (account.closingLots == 0) {
+    private long resizeReserve(AccountState account, Resize kind, long previousCredit) {
+        if (account.fencedOrderCount > 0) {
             return 0;
         }
-        if (account.holdsBothSides()) {
-            searches.recordSearch(account);
+        boolean isDeficitDue =
+                kind == Resize.REVIEW || account.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
+        confirmed.beginConfirmation(account, holder.getEpoch());
+        if (account.hasUnconfirmedLots) {
+            account.hasUnconfirmedLots = false;
+            confirmed.confirmHeldLots(account, margins.getTerms());
         }
-        return capCents(fencedHedges.computeNeed(account, fencedHedges.getCurrentOrders(account)));
+        needs.loadPositions(account);
+        needs.updateLinearFigures(account);
+        // The reserve that leaves the credit less the reserve unchanged.
+        long covered =
+                account.getReserve() + (previousCredit == Long.MAX_VALUE ? 0 : account.hedgeCredit - previousCredit);
+
+        long need = ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0);
+        long idleCents = getIdleFunds(account);
+        boolean isLinear = account.isLarge
+                && kind != Resize.TIGHT
+                && idleCents > 0
+                && account.carriedDeficit == 0
+                && 2 * (need - Math.min(covered, account.getReserve())) <= idleCents;
+        if (!isLinear) {
+            need = Math.min(account.isLarge ? need : Long.MAX_VALUE, computeLiveNeed(account, kind, covered));
+        } else if (need > covered && holder.tryTake(account.member.getFundsSlice(), need - covered)) {
+            changeReserve(account, need - covered, /* withheldCents= */ 0);
+            covered = need;
+        }
+        if (confirmed.removesExpiredLots()) {
+            // The shard frees the expired margin, on which a close that has filled meanwhile may have relied.
+            covered = Math.max(covered, need);
+        }
+        setLinear(account, isLinear);
+        long releasedCents = applyNeed(account, need, covered);
+        account.isDeficitDue = isDeficitDue && account.unfundedReserve > account.carriedDeficit;
+        if (account.isExitingSpread) {
+            exits.reviewExit(account, account.unfundedReserve);
+        }
+        hasNewDeficit |= awaitsFunding(account);
+        return releasedCents;
     }
 
-    private long computeNeedWith(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
-        LiveOrders orders = fencedHedges.getCurrentOrders(account);
-        orders.addLots(account.index, contract, isLong, isOpening, lots);
-        long need = capCents(fencedHedges.computeNeed(account, orders));
-        orders.addLots(account.index, contract, isLong, isOpening, -lots);
-        return need;
+    /** Without a budget for the bisection, the earlier bound stays in force until the next review. */
+    private long computeLiveNeed(AccountState account, Resize kind, long covered) {
+        if (account.hedgeCredit == 0) {
+            return 0;
+        }
+        CreditRanges ranges = needs.addLiveOrders();
+        Order bisected = getBisectedOrder(account);
+        if (bisected == null || kind == Resize.REVIEW || ReserveNeeds.tryChargeBisection(account, nowNs)) {
+            return needs.computeNeed(bisected);
+        }
+        account.marginVersion = margins.getVersion() - 1;
+        hasNewDeficit = true;
+        return Math.min(ranges.computeReserve(), Math.max(0, covered + account.unfundedReserve));
     }
 
-    /** The ledger reclaims the credit of a fenced epoch itself. */
-    private void dropFencedReserve(AccountState account) {
-        if (account.closeReserveEpoch != holder.getEpoch()) {
-            changeReserve(account, -account.closeReserve);
-            account.requestedReserve = 0;
-            account.unfundedReserve = 0;
-            account.closeReserveEpoch = holder.getEpoch();
-            unchargedFills.removeFills(account);
+    /** Ends the confirmation with a reserve of {@code need}, up to {@code covered}. Returns the cents that become idle. */
+    private long applyNeed(AccountState account, long need, long covered) {
+        long reserve = Math.max(0, Math.min(need, covered));
+        long excess = Math.max(0, account.closeReserve - reserve);
+        // The rest pays for the credit that the fills have removed, so no order may reuse it.
+        long releasedCents = Math.min(excess, Math.max(0, covered - reserve));
+        long withheldChange = reserve - (account.getReserve() - excess);
+        changeReserve(account, -excess, withheldChange);
+        account.unfundedReserve = need - reserve;
+        boolean hasNewCarriedDeficit = account.unfundedReserve < account.carriedDeficit;
+        account.carriedDeficit = Math.min(account.carriedDeficit, account.unfundedReserve);
+        confirmed.endConfirmation(account, withheldChange, excess - releasedCents, hasNewCarriedDeficit);
+
+        Slice funds = account.member.getFundsSlice();
+        holder.releaseCredit(funds, releasedCents, holder.getEpoch());
+        if (covered - reserve > releasedCents) {
+            holder.expireDenial(funds);
+        }
+        return releasedCents;
+    }
+
+    private void scheduleResize(AccountState account) {
+        if (!account.isResizeScheduled) {
+            account.isResizeScheduled = true;
+            scheduledAccounts.add(account);
+            scheduleDeadlineNs = Math.min(scheduleDeadlineNs, nowNs + LARGE_CONFIRMATION_DELAY_NS);
         }
     }
 
-    private void abandonClaim(AccountState account) {
-        if (account.claimedCloseReserve > 0) {
-            holder.abandonClaim(FIRST_CLAIM_ID + account.index);
-            account.claimedCloseReserve = 0;
+    private void changeReserve(AccountState account, long frozenCents, long withheldCents) {
+        account.closeReserve += frozenCents;
+        account.withheldCredit += withheldCents;
+        account.revokedReserve = Math.max(0, account.revokedReserve + Math.min(0, frozenCents + withheldCents));
+        account.member.frozen = Math.addExact(account.member.frozen, frozenCents);
+        account.member.withheldCredit += withheldCents;
+        if (account.isLinear) {
+            addEstimate(account.member, frozenCents + withheldCents);
         }
     }
 
-    private void changeReserve(AccountState account, long cents) {
-        account.closeReserve += cents;
-        account.revokedReserve = Math.max(0, account.revokedReserve + Math.min(0, cents));
-        account.member.frozen = Math.addExact(account.member.frozen, cents);
-        countEstimate(account);
+    private void setLinear(AccountState account, boolean isLinear) {
+        if (account.isLinear != isLinear) {
+            account.isLinear = isLinear;
+            addEstimate(account.member, isLinear ? account.getReserve() : -account.getReserve());
+        }
     }
 
-    /** Tells the holder how much of the reserve a search may release, with the slack that the next order will take. */
-    private void countEstimate(AccountState account) {
-        long cents = account.isReserveEstimated ? account.closeReserve + account.unfundedSlack : 0;
-        if (cents != account.countedEstimate) {
-            holder.addEstimate(account.member.getFundsSlice(), cents - account.countedEstimate);
-            account.countedEstimate = cents;
-        }
+    /** Tells the holder how much of the reserves a sweep may release. */
+    private void addEstimate(GatewayMember member, long cents) {
+        member.linearReserve += cents;
+        holder.addEstimate(member.getFundsSlice(), cents);
+    }
+
+    private static long getIdleFunds(AccountState account) {
+        return account.member.getFundsSlice().getIdle();
     }
 }

@@ -1,7 +1,6 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.Bounds;
-import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.MarginTerms;
 import io.tidemark.margin.OffMarketLoss;
@@ -27,7 +26,6 @@ final class Contracts {
     private int contractCount;
     private ReferenceData terms;
     private PortfolioCalculator portfolio;
-    private CloseCalculator closeCalculator;
 
     Contracts(ExchangeSettings settings, GroupLayout layout) {
         this.settings = settings;
@@ -95,8 +93,10 @@ final class Contracts {
         return portfolio;
     }
 
-    CloseCalculator getCloseCalculator() {
-        return closeCalculator;
+    /** Returns what a lot that closes at {@code price} loses beyond its tolerance of a tenth and the margin that it releases. It may be negative. */
+    long computeUncoveredLoss(int contract, boolean isBuy, long price) {
+        long lotMargin = portfolio.getLotMargin(contract);
+        return OffMarketLoss.computeClosingExcess(computeLoss(contract, isBuy, price), lotMargin) - lotMargin;
     }
 
     /** Returns the cents that a lot traded at {@code price} loses against the mark. */
@@ -186,6 +186,5 @@ final class Contracts {
         terms = settings.getReferenceData();
         contractCount = terms.getContractCount();
         portfolio = new PortfolioCalculator(terms);
-        closeCalculator = new CloseCalculator(terms, portfolio);
     }
 }

@@ -25,19 +25,12 @@ final class CreditCheck {
     private final Holder holder;
     private final LimitSlices limits;
     private final HeldLeases leases;
-    private final CloseReserves reserves;
+
     private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
-    /** The accounts whose shards lack the margin on which their closes rely. */
-    private final BitSet suspendedAccounts = new BitSet();
+    CreditCheck(Holder holder, LimitSlices limits, HeldLeases leases, GatewayCounters counters) {
 
-    /** The suspended accounts whose live closes are cancelled. */
-    private final BitSet cancelledAccounts = new BitSet();
-
-    CreditCheck(
-            Holder holder, LimitSlices limits, HeldLeases leases, CloseReserves reserves, GatewayCounters counters) {
-        this.reserves = reserves;
         this.holder = holder;
         this.limits = limits;
         this.leases = leases;
@@ -63,19 +56,6 @@ final class CreditCheck {
 
     void setMarginCall(int member, boolean isInMarginCall) {
         membersInMarginCall.set(member, isInMarginCall);
-    }
-
-    boolean areClosesSuspended(int account) {
-        return suspendedAccounts.get(account);
-    }
-
-    boolean areClosesCancelled(int account) {
-        return cancelledAccounts.get(account);
-    }
-
-    void setClosesSuspended(int account, boolean isSuspended, boolean cancelsLiveCloses) {
-        cancelledAccounts.set(account, cancelsLiveCloses);
-        suspendedAccounts.set(account, isSuspended);
     }
 
     /**
@@ -121,6 +101,11 @@ final class CreditCheck {
                 : Reason.CREDIT_UNAVAILABLE;
     }
 
+    /** Returns {@code NONE} unless the account awaits the end of fenced orders, else {@link Request#PARKED} or the reason to reject. */
+    Reason checkFencedOrders(Request request, AccountState account) {
+        return account.fencedOrderCount == 0 ? Reason.NONE : waitForLeases(request, account);
+    }
+
     /** Returns whether a request that failed with {@code outcome} may also exceed a limit, whose reason takes precedence. */
     boolean needsLimitVerdict(Reason outcome, AccountState account, Contract contract, boolean isLong, int lots) {
         return isFundsDenial(outcome)
@@ -145,15 +130,10 @@ final class CreditCheck {
         return leases.areHeld(account);
     }
 
-    boolean hasIdleFunds(AccountState account, long cents) {
+    private boolean hasIdleFunds(AccountState account, long cents) {
         return leases.areHeld(account)
                 && !isInMarginCall(account.member.index)
                 && cents <= account.member.getFundsSlice().getIdle();
-    }
-
-    /** Returns whether the slice may hold {@code cents}, and nothing shows that the member's funds are short or its shard is down. */
-    boolean expectsRefill(AccountState account, long cents) {
-        return hasIdleFunds(account, 0) && account.member.getFundsSlice().expectsRefill(cents);
     }
 
     /** Applies the result of the pending claim. Returns {@code NONE} if it was granted, else the reason to reject. */
@@ -188,14 +168,10 @@ final class CreditCheck {
         for (int member : membersInMarginCall.stream().toArray()) {
             output.writeInt(member);
         }
-        Snapshots.writeBits(output, suspendedAccounts);
-        Snapshots.writeBits(output, cancelledAccounts);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> membersInMarginCall.set(input.readInt()));
-        Snapshots.readBits(input, suspendedAccounts);
-        Snapshots.readBits(input, cancelledAccounts);
     }
 
     private Reason waitForLeases(Request request, AccountState account) {
@@ -212,9 +188,6 @@ final class CreditCheck {
         }
         Slice slice = account.member.getFundsSlice();
         long missingCents = cents - request.reservedCents;
-        if (missingCents > slice.getIdle() && !request.isReserveEstimated) {
-            reserves.releaseEstimates(account.member, expectsRefill(account, cents));
-        }
         if (missingCents <= 0) {
             holder.unreserveCredit(slice, -missingCents);
         } else if (!holder.tryTake(slice, missingCents, request.arrivalNs)) {

@@ -1,14 +1,16 @@
 package io.tidemark.gateway;
 
 /**
- * Follows the closes that were entered or replaced during an exemption, and so secured no loss. After a revocation, {@link CancelScan}
- * cancels each whose loss needs funds.
+ * Follows the closes that were entered or replaced during an exemption, and so secured no loss, and those whose loss a lower margin
+ * no longer covers. Unless their member is exempt, {@link CancelScan} cancels each whose loss needs funds.
  */
 final class ExemptCloses {
     private final AccountStates accounts;
+    private final Contracts contracts;
     private final CloseReserves reserves;
 
-    ExemptCloses(AccountStates accounts, CloseReserves reserves) {
+    ExemptCloses(AccountStates accounts, Contracts contracts, CloseReserves reserves) {
+        this.contracts = contracts;
         this.accounts = accounts;
         this.reserves = reserves;
     }
@@ -18,6 +20,14 @@ final class ExemptCloses {
         if (!order.isOpening && reserves.getExits().isExempt(account.member)) {
             setExempt(order, account, true);
         }
+    }
+
+    /** Follows a lower margin of the contract of {@code order}. Returns whether the order now awaits a review. */
+    boolean onMarginLowered(Order order) {
+        AccountState account = accounts.getAccount(order.account);
+        boolean isUnsecured = !order.isOpening && hasUnsecuredVersion(order, account);
+        setExempt(order, account, order.isExempt || isUnsecured);
+        return isUnsecured && awaitsReview(account.member);
     }
 
     void onOrderEnded(Order order, AccountState account) {
@@ -55,16 +65,18 @@ final class ExemptCloses {
         for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
             if (version.kind == UnconfirmedRequest.Kind.AMENDMENT
                     && !version.isOpening
-                    && computeLotLoss(close, account, version.price) > version.lotMargin) {
+                    && isUnsecured(close, account, version.price, version.lotMargin)) {
                 return true;
             }
         }
-        return computeLotLoss(close, account, close.price) > close.lotMargin;
+        return isUnsecured(close, account, close.price, close.lotMargin);
     }
 
-    private long computeLotLoss(Order close, AccountState account, long price) {
-        return reserves.computeSecuredLoss(
-                account, close.contract, close.isLongSide(), close.heldLots, /* ownLots= */ close.heldLots, price);
+    /** The released margin that the reserve counts as retained secures no loss. */
+    private boolean isUnsecured(Order close, AccountState account, long price, long lotMargin) {
+        long uncoveredLoss = contracts.computeUncoveredLoss(close.contract, close.isBuy, price);
+        boolean hasLoss = uncoveredLoss > -contracts.getPortfolio().getLotMargin(close.contract);
+        return hasLoss && uncoveredLoss > (account.bisectedOrderKey == close.key ? lotMargin : Math.max(0, lotMargin));
     }
 
     private static void setExempt(Order order, AccountState account, boolean isExempt) {

@@ -21,9 +21,6 @@ final class Exposure {
     private long latestPrice;
     private int latestQuantity;
     private long cents;
-    private long maxUnfrozenLotLoss;
-    private long latestUnfrozenLotLoss;
-    private int unfrozenLossLots;
     private int closingLots;
     private int openingLots;
     private boolean isLatestOpening;
@@ -33,16 +30,13 @@ final class Exposure {
     /** Computes the figures of {@code order}, which replace those of the previous call. */
     Exposure computeFigures(Order order) {
         filledQuantity = order.filledQuantity;
-        maxLotMargin = 0;
+        maxLotMargin = order.lotMargin;
         cents = 0;
-        maxUnfrozenLotLoss = 0;
-        unfrozenLossLots = 0;
         closingLots = 0;
         openingLots = 0;
         hasCoveredOpeningVersion = false;
         gatewayQuantity = order.isOpening ? order.gatewayQuantity : 0;
         addVersion(order.quantity, order.price, order.lotMargin, order.freezePrice, order.isOpening);
-        addUnfrozenLoss(order.quantity, order.unfrozenLotLoss);
         for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
             if (pending.kind == UnconfirmedRequest.Kind.AMENDMENT) {
                 gatewayQuantity = Math.max(gatewayQuantity, pending.canOpen() ? pending.gatewayQuantity : 0);
@@ -52,7 +46,6 @@ final class Exposure {
                     openingLots += computeExtraLots(pending.quantity, /* isOpening= */ true);
                     isLatestOpening = true;
                 }
-                addUnfrozenLoss(pending.quantity, pending.unfrozenLotLoss);
             }
         }
         return this;
@@ -85,17 +78,9 @@ final class Exposure {
         return latestLotMargin;
     }
 
-    long getMaxUnfrozenLotLoss() {
-        return maxUnfrozenLotLoss;
-    }
-
-    long getLatestUnfrozenLotLoss() {
-        return latestUnfrozenLotLoss;
-    }
-
-    /** Returns the open lots of the largest version that has an unfrozen loss. */
-    int getUnfrozenLossLots() {
-        return unfrozenLossLots;
+    /** Returns the highest lot margin of any version, which is negative if the shard retains margin for all of them. */
+    long getMaxLotMargin() {
+        return maxLotMargin;
     }
 
     long getLatestFreezePrice() {
@@ -105,7 +90,8 @@ final class Exposure {
     /** Returns what {@link #getCents} would be with one more version. */
     long computeCentsWith(int quantity, long lotMargin) {
         int openQuantity = Math.max(0, quantity - filledQuantity);
-        return Math.max(cents, MarginMath.multiplySaturated(openQuantity, Math.max(maxLotMargin, lotMargin)));
+        return Math.max(
+                cents, MarginMath.multiplySaturated(openQuantity, Math.max(0, Math.max(maxLotMargin, lotMargin))));
     }
 
     /** Returns what one more version would add to {@link #getLots}. */
@@ -130,14 +116,6 @@ final class Exposure {
     /** Returns whether one more version would only lower the quantity. */
     boolean isReduction(long quantity, long price) {
         return quantity < latestQuantity && price == latestPrice;
-    }
-
-    private void addUnfrozenLoss(int quantity, long lotLoss) {
-        latestUnfrozenLotLoss = lotLoss;
-        if (lotLoss > 0 && quantity > filledQuantity) {
-            maxUnfrozenLotLoss = Math.max(maxUnfrozenLotLoss, lotLoss);
-            unfrozenLossLots = Math.max(unfrozenLossLots, quantity - filledQuantity);
-        }
     }
 
     private void addVersion(int quantity, long price, long lotMargin, long freezePrice, boolean isOpening) {

@@ -63,7 +63,6 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import io.tidemark.protocol.wire.ReserveReleaseRequestDecoder;
 import io.tidemark.protocol.wire.RetractOrdersDecoder;
-import io.tidemark.protocol.wire.RevaluationRequestEncoder;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
@@ -105,11 +104,16 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final Positions positions;
     private final OrderTable orders;
     private final CreditCheck credit;
+    private final SampledMargins margins;
+    private final ReserveNeeds reserveNeeds;
     private final CloseReserves reserves;
+    private final ReserveClaims reserveClaims;
+    private final ReserveChanges reserveChanges;
+    private final OrderFunding funding;
     private final CloseCancels closeCancels;
     private final ExemptCloses exemptCloses;
     private final ReserveReviews reserveReviews;
-    private final FillAcks fillAcks;
+
     private final StepPermits stepPermits;
     private final OrderLifecycle lifecycle;
     private final ParkedRequests parkedRequests;
@@ -139,7 +143,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
     private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
     private final AllocationDecoder allocation = new AllocationDecoder();
-    private final ReserveGrantDecoder reserveGrant = new ReserveGrantDecoder();
+
     private final AdmissionVerdictDecoder verdict = new AdmissionVerdictDecoder();
 
     private long nowNs;
@@ -171,24 +175,24 @@ public final class Gateway implements StateMachine, CommandForwarder {
         stepPermits = new StepPermits(layout, writer);
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
-        var fencedHedges = new FencedHedges(contracts, positions, orders, holder);
-        closeCancels = new CloseCancels(contracts, orders, holder, fencedHedges, pacer, engines);
-        reserves = new CloseReserves(
-                accounts,
-                contracts,
-                positions,
-                holder,
-                stepPermits,
-                fencedHedges,
-                closeCancels,
-                this::requestRevaluation);
-        exemptCloses = new ExemptCloses(accounts, reserves);
+        margins = new SampledMargins(contracts, engines, exchange.referenceData());
+        var confirmed = new ConfirmedPositions(layout, accounts, positions, exchange.referenceData(), outbox);
+        reserveNeeds = new ReserveNeeds(margins, confirmed, positions);
+        closeCancels = new CloseCancels(contracts, orders, holder, reserveNeeds, pacer, engines);
+        var exits = new SpreadExits(settings, contracts, positions, stepPermits);
+        reserves = new CloseReserves(accounts, orders, holder, margins, confirmed, reserveNeeds, exits);
+        reserveClaims = new ReserveClaims(layout, holder, reserves, closeCancels, writer);
+        reserveChanges =
+                new ReserveChanges(accounts, positions, orders, holder, margins, confirmed, reserves, reserveClaims);
+        exemptCloses = new ExemptCloses(accounts, contracts, reserves);
         var cancelRelay = new CancelRelay(index, contracts, orders, holder, markProbes, closeCancels, engines, writer);
-        reserveReviews = new ReserveReviews(accounts, reserves, exemptCloses, cancelRelay, writer);
-        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, reserves, counters);
+        reserveReviews =
+                new ReserveReviews(accounts, margins, reserves, reserveClaims, exemptCloses, cancelRelay, writer);
+        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, counters);
+        funding = new OrderFunding(contracts, credit, reserves);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
-        fillAcks = new FillAcks(layout, accounts, outbox);
+
         lifecycle = new OrderLifecycle(
                 accounts,
                 contracts,
@@ -199,16 +203,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 reserves,
                 exemptCloses,
                 engines,
-                fillAcks,
                 events);
         var admission = new Admission(
-                contracts, positions, orders, pendingRequests, credit, reserves, engines, lifecycle, events);
+                contracts, positions, orders, pendingRequests, credit, funding, engines, lifecycle, events);
         parkedRequests = new ParkedRequests(admission, credit, orders);
         // The closes of an unfunded reserve can trade, so its claim gets no more time.
-        holder.setDeadlineExtender(claimId -> claimId < CloseReserves.FIRST_CLAIM_ID
+        holder.setDeadlineExtender(claimId -> claimId < ReserveClaims.FIRST_CLAIM_ID
                 ? parkedRequests.extendDeadline(accounts.getAccount(Math.toIntExact(claimId)))
                 : 0);
-        shortfalls = new Shortfalls(accounts, contracts, orders, lifecycle, reserves, pacer);
+        shortfalls = new Shortfalls(accounts, contracts, orders, lifecycle, reserves, reserveClaims, pacer);
         massCancelConfirmations = new MassCancelConfirmations(layout, writer, (clientId, requestId) -> {
             if (clientId < 0) {
                 fixAcceptor.onMassCancelConfirmed(clientId, requestId);
@@ -227,7 +230,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 shortfalls,
                 closeCancels,
                 exemptCloses,
-                credit,
                 pacer);
         cancellations = new Cancellations(cancelScan, orders, pendingRequests, parkedRequests, lifecycle, events);
         massCancels = new MassCancels(
@@ -270,17 +272,29 @@ public final class Gateway implements StateMachine, CommandForwarder {
 
     /** Returns the frozen cents of the current epoch that the member's accounts hold for their closes, and no single order does. */
     public long getCloseReserves(int member) {
-        return reserves.sumReserves(member);
+        GatewayMember state = accounts.findMember(member);
+        return state == null
+                ? 0
+                : state.accounts.stream()
+                        .mapToLong(account -> account.closeReserve)
+                        .sum();
+    }
+
+    /** Returns the part of the close reserves of the member's accounts that its shard withholds, in cents. */
+    public long getWithheldCredit(int member) {
+        GatewayMember state = accounts.findMember(member);
+        return state == null ? 0 : state.withheldCredit;
     }
 
     /** Returns whether the close reserve of {@code account} may hold funds for an opening order. */
     public boolean hasReservedOpeningLots(int account) {
-        return reserves.mayFundOpeningOrders(accounts.getAccount(account));
+        return accounts.getAccount(account).hasConfirmedLots
+                && positions.getOpeningLots().getEntryCount(account) > 0;
     }
 
-    /** Returns how often this replica has computed a close reserve from a portfolio, rather than estimating it. */
-    public long getCloseSearchCount() {
-        return reserves.getSearches().getSearchCount();
+    /** Returns how often this replica has passed over a portfolio for a close reserve. */
+    public long getReserveEvaluationCount() {
+        return reserveNeeds.getEvaluationCount();
     }
 
     public boolean isExemptFromCloseFunding(int member) {
@@ -345,11 +359,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
         markProbes.beginEntry(logTimeNs);
         parkedRequests.beginEntry(logTimeNs);
         massCancels.beginEntry(logTimeNs);
-        reserves.getSearches().beginEntry(logTimeNs);
+        margins.beginEntry(logTimeNs);
+        reserves.beginEntry(logTimeNs);
+        reserveClaims.beginEntry(logTimeNs);
+        funding.beginEntry(logTimeNs);
         reserveReviews.beginEntry(logTimeNs);
         pacer.beginEntry(logTimeNs);
         shedder.beginEntry(logTimeNs);
         fixAcceptor.beginEntry(logTimeNs, wallTimeUs);
+        reserveChanges.adoptUpgradedReserves();
     }
 
     @Override
@@ -363,6 +381,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     public void onLeaderChange() {
         leases.onLeaderChange();
         markProbes.onLeaderChange();
+        margins.onLeaderChange();
         shedder.onLeaderChange();
         forwarder.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);
@@ -412,12 +431,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
             case MarkDecoder.TEMPLATE_ID -> {
                 contracts.onMark(sourceGroup, buffer, offset);
-                reserveReviews.schedulePass();
+                margins.onMarksChanged();
             }
-            case ReserveGrantDecoder.TEMPLATE_ID -> reserves.onGrant(wrapDecoder(reserveGrant, buffer, offset));
+
             case AllocationDecoder.TEMPLATE_ID -> {
                 holder.onMessage(buffer, offset);
-                reserves.onAllocation(wrapDecoder(allocation, buffer, offset));
+                reserveChanges.onAllocation(wrapDecoder(allocation, buffer, offset));
             }
             case DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             default -> onControlMessage(sourceGroup, buffer, offset);
@@ -445,9 +464,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancelOnDisconnect.endEntry(nowNs);
         cancelScan.endEntry();
         massCancelConfirmations.sendProbes();
-        reserves.adjustDueReserves();
+        reserves.resizeScheduledReserves();
         reserveReviews.runPassStep();
-        if (lifecycle.pollDecidedConversion()) {
+        if (lifecycle.pollEndedWait()) {
             parkedRequests.retryLeaseWaits();
         }
         parkedRequests.endEntry();
@@ -463,8 +482,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long controlDeadlineNs = Math.min(
                 Math.min(leases.getNextDeadlineNs(), markProbes.getNextDeadlineNs()),
                 earlyRemovals.getNextDeadlineNs());
-        long reserveDeadlineNs =
-                Math.min(reserves.getSearches().getNextDeadlineNs(), reserveReviews.getNextDeadlineNs());
+        long reserveDeadlineNs = Math.min(reserves.getNextDeadlineNs(), reserveReviews.getNextDeadlineNs());
         long scanDeadlineNs = Math.min(cancelScan.getNextDeadlineNs(), reserveDeadlineNs);
         return Math.min(Math.min(controlDeadlineNs, scanDeadlineNs), Math.min(creditDeadlineNs, sessionDeadlineNs));
     }
@@ -487,10 +505,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         positions.writeSnapshot(output);
         pendingRequests.writeSnapshot(output, orders);
         parkedRequests.writeSnapshot(output);
+        margins.writeSnapshot(output);
         reserves.writeSnapshot(output);
         closeCancels.writeSnapshot(output);
         reserveReviews.writeSnapshot(output);
-        fillAcks.writeSnapshot(output);
+        reserveChanges.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
         fixAcceptor.writeSnapshot(output);
         cancelScan.writeSnapshot(output);
@@ -518,12 +537,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
         positions.readSnapshot(input, orders);
         pendingRequests.readSnapshot(input, orders);
         parkedRequests.readSnapshot(input, accounts);
+        margins.readSnapshot(input, getReferenceData());
         reserves.readSnapshot(input);
-        lifecycle.restoreReservedLots();
         exemptCloses.restoreCounts(orders);
         closeCancels.readSnapshot(input, accounts);
         reserveReviews.readSnapshot(input);
-        fillAcks.readSnapshot(input);
+        reserveChanges.readSnapshot(input);
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
         cancelScan.readSnapshot(input);
@@ -568,21 +587,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
         }
     }
 
-    private void requestRevaluation(GatewayMember member) {
-        writer.send(
-                layout.getShardGroup(member.shard),
-                writer.begin(new RevaluationRequestEncoder()).member(member.index));
-    }
-
     private void onClaimResolved(long claimId, ClaimResult result) {
-        if (claimId < CloseReserves.FIRST_CLAIM_ID) {
+        if (claimId < ReserveClaims.FIRST_CLAIM_ID) {
             parkedRequests.onClaimResolved(accounts.getAccount(Math.toIntExact(claimId)), result);
         } else {
-            AccountState account = accounts.getAccount(Math.toIntExact(claimId - CloseReserves.FIRST_CLAIM_ID));
-            if (result == ClaimResult.DENIED) {
-                lifecycle.lowerUnfrozenLosses(account);
-            }
-            reserves.onClaimResolved(account, result);
+            AccountState account = accounts.getAccount(Math.toIntExact(claimId - ReserveClaims.FIRST_CLAIM_ID));
+            reserveClaims.onClaimResolved(account, result);
         }
     }
 
@@ -619,6 +629,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
             case MarkProbeDecoder.TEMPLATE_ID -> {
                 markProbes.onMessage(sourceGroup, wrapDecoder(new MarkProbeDecoder(), buffer, offset));
+                margins.onMarksChanged();
                 parkedRequests.retryLeaseWaits();
             }
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
@@ -632,13 +643,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 reserveReviews.onRelayedCancelConfirmed(
                         wrapDecoder(new RelayedCancelDecoder(), buffer, offset).changeNumber());
             case CloseSuspensionDecoder.TEMPLATE_ID -> {
-                CloseSuspensionDecoder suspension = wrapDecoder(new CloseSuspensionDecoder(), buffer, offset);
-                boolean cancelsLiveCloses = suspension.cancelsLiveCloses() == Flag.TRUE;
-                credit.setClosesSuspended(suspension.account(), suspension.suspended() == Flag.TRUE, cancelsLiveCloses);
-                if (cancelsLiveCloses) {
-                    cancelScan.addPass();
-                }
+                // Only release 0.4.0 sends it. The shard now collects the margin on which such closes rely.
             }
+            case ReserveGrantDecoder.TEMPLATE_ID ->
+                reserveChanges.onGrant(wrapDecoder(new ReserveGrantDecoder(), buffer, offset));
             case ReduceFrozenDecoder.TEMPLATE_ID -> {
                 ReduceFrozenDecoder target = wrapDecoder(new ReduceFrozenDecoder(), buffer, offset);
                 shortfalls.reduceFrozen(target.member(), target.maxFrozen(), holder.getEpoch());
@@ -662,30 +670,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
         if (fence.epoch() >= holder.getEpoch()) {
             leases.startEpoch();
             shortfalls.startEpoch();
-            holder.advanceEpoch(fence.epoch() + 1);
+            reserveChanges.advanceEpoch(fence.epoch() + 1);
         }
     }
 
     private void onOperatorChange(int sourceGroup, DirectBuffer buffer, int offset) {
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
-            case ReferenceChangeDecoder.TEMPLATE_ID -> {
-                int spreadCount = getReferenceData().getSpreads().size();
-                List<ReferenceUpdate> updates = settings.applyReferenceChange(buffer, offset);
-                contracts.applySettings();
-                accounts.applySettings();
-                if (getReferenceData().getSpreads().size() > spreadCount) {
-                    ExchangeSettings.announceSpreadCount(getReferenceData(), layout, writer);
-                }
-                // Precedes the claims of the review, which may need the margin that the shards withhold until then.
-                if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
-                    ExchangeSettings.acknowledgeMarginTerms(
-                            ExchangeSettings.decodeChangeNumber(buffer, offset), layout, writer);
-                }
-                if (updates.stream().anyMatch(Gateway::changesMargin)) {
-                    reserveReviews.reviewAccounts(accounts.getAccounts());
-                }
-            }
+            case ReferenceChangeDecoder.TEMPLATE_ID -> applyReferenceChange(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 OrderSelection selection = settings.applyKillSwitch(buffer, offset);
                 accounts.applySettings();
@@ -716,6 +708,45 @@ public final class Gateway implements StateMachine, CommandForwarder {
         }
     }
 
+    private void applyReferenceChange(DirectBuffer buffer, int offset) {
+        ReferenceData previous = getReferenceData();
+        margins.sampleMarks();
+        List<ReferenceUpdate> updates = settings.applyReferenceChange(buffer, offset);
+        contracts.applySettings();
+        accounts.applySettings();
+        reserveChanges.applyTerms(getReferenceData());
+        if (getReferenceData().getSpreads().size() > previous.getSpreads().size()) {
+            ExchangeSettings.announceSpreadCount(getReferenceData(), layout, writer);
+        }
+        // Precedes the claims of the review, which may need the margin that the shards withhold until then.
+        if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms) && !cancelUnsecuredCloses(previous)) {
+            ExchangeSettings.acknowledgeMarginTerms(
+                    ExchangeSettings.decodeChangeNumber(buffer, offset), layout, writer);
+        }
+        if (updates.stream().anyMatch(Gateway::changesMargin)) {
+            reserveReviews.reviewAccounts(accounts.getAccounts());
+        }
+    }
+
+    /** Returns whether a margin below that of {@code previous} has left the loss of any close unsecured. */
+    private boolean cancelUnsecuredCloses(ReferenceData previous) {
+        boolean hasAny = false;
+        for (Order order : orders.listOrders()) {
+            long mark = contracts.getMark(order.contract);
+            if (!order.isOpening
+                    && contracts.computeLotMargin(order.contract, mark)
+                            < previous.computeLotMargin(order.contract, mark)
+                    && exemptCloses.onMarginLowered(order)) {
+                reserveReviews.awaitCloseReviews(accounts.getAccount(order.account).member);
+                hasAny = true;
+            }
+        }
+        if (hasAny) {
+            cancelScan.addPass();
+        }
+        return hasAny;
+    }
+
     private static boolean changesMargin(ReferenceUpdate update) {
         return update instanceof ReferenceUpdate.AddSpread || update.setsMarginTerms();
     }
@@ -733,6 +764,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         Reason reason = leases.areAllHeld() ? Reason.EXPIRED : Reason.CREDIT_UNAVAILABLE;
         parkedRequests.rejectMatchingRequests((account, request) -> true, reason);
         fixAcceptor.onDayClosed();
+        margins.onDayClosed();
         expiredPositions.removePositions();
         reserves.getExits().onDayClosed(accounts, credit::isInMarginCall);
         DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());

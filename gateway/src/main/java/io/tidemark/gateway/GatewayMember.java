@@ -37,8 +37,12 @@ final class GatewayMember {
     /** Owned by {@link OrderTable}. */
     int orderCount;
 
-    /** Owned by {@link CloseSearches}. */
-    int scheduledSearchCount;
+    // Owned by CloseReserves: the sums of the accounts' withheld credit, and of their linear reserves.
+    long withheldCredit;
+    long linearReserve;
+
+    /** Owned by {@link ReserveNeeds}. */
+    long bisectionChargeEndNs;
 
     /** Owned by {@link ExemptCloses}. */
     int exemptCloseCount;

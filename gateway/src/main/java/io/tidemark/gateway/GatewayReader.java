@@ -66,10 +66,10 @@ public final class GatewayReader implements GroupView.GatewayView {
         return credit.isInMarginCall(member);
     }
 
-    /** Returns the cents that the member's live orders freeze, those of a fenced epoch included. */
+    /** Returns the cents that the member's live orders freeze, with the withheld credit and those of a fenced epoch. */
     public long getFrozenFunds(int member) {
         GatewayMember state = accounts.findMember(member);
-        return state == null ? 0 : state.frozen;
+        return state == null ? 0 : state.frozen + state.withheldCredit;
     }
 
     public long getIdleFunds(int member) {

@@ -1,7 +1,6 @@
 package io.tidemark.gateway;
 
 import io.tidemark.gateway.fix.GatewayLookup;
-import io.tidemark.margin.LiveOrders;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
@@ -27,7 +26,7 @@ final class Order implements GatewayLookup.OrderState {
     long price;
     long freezePrice;
 
-    /** The cents frozen for each open lot: the margin if the order opens, plus the loss that it secures. */
+    /** The cents frozen for each open lot: the margin if the order opens, plus the loss that it secures. A close whose released margin the shard retains has that amount, negated. */
     long lotMargin;
 
     int quantity;
@@ -39,14 +38,6 @@ final class Order implements GatewayLookup.OrderState {
 
     /** The open lots of its largest version with the confirmed effect. A close holds them of the position. */
     int heldLots;
-
-    /** The {@linkplain io.tidemark.margin.UnfrozenLosses unfrozen loss} of each lot of the confirmed version of a close. */
-    long unfrozenLotLoss;
-
-    // Owned by Positions. What the account's close reserve counts: the highest unfrozen loss of any version, for the
-    // open lots of the largest version that has one.
-    long reservedLotLoss;
-    int reservedLossLots;
 
     /** The open lots of its largest opening version, which the account's close reserve counts. Owned by {@link Positions}. */
     int reservedOpeningLots;
@@ -81,10 +72,7 @@ final class Order implements GatewayLookup.OrderState {
 
     boolean isImmediateOrCancel;
 
-    /** Whether any version has frozen a loss against the mark. */
-    boolean securesLoss;
-
-    /** Whether a version of the close was added during an exemption, and is not reviewed. Owned by {@link ExemptCloses}. */
+    /** Whether the loss of the close awaits a review, after an exemption or a lower margin rate. Owned by {@link ExemptCloses}. */
     boolean isExempt;
 
     /** The client's cancel that the {@code cancelled} event will answer, or 0. */
@@ -178,12 +166,6 @@ final class Order implements GatewayLookup.OrderState {
         return !isOpening || reservedOpeningLots > 0;
     }
 
-    /** Adds the lots that the close reserve counts to {@code liveOrders}, or removes them if {@code sign} is -1. */
-    void addLotsTo(LiveOrders liveOrders, long sign) {
-        liveOrders.closing().addLots(account, contract, /* longSide= */ !isBuy, isOpening ? 0 : sign * heldLots);
-        liveOrders.opening().addLots(account, contract, /* longSide= */ isBuy, sign * reservedOpeningLots);
-    }
-
     boolean canRest() {
         return !isImmediateOrCancel && !isProtected;
     }
@@ -247,13 +229,11 @@ final class Order implements GatewayLookup.OrderState {
         if (isUndecided) {
             output.writeLong(requestId);
         }
-        output.writeBoolean(securesLoss);
+
         output.writeBoolean(isExempt);
         output.writeBoolean(wasCreditUnavailable);
         output.writeInt(reservedOpeningLots);
-        if (!isOpening) {
-            output.writeLong(unfrozenLotLoss);
-        }
+
         if (filledQuantity > 0) {
             output.writeLong(averagePriceFloor);
             output.writeInt(averagePriceRemainder);
@@ -285,11 +265,10 @@ final class Order implements GatewayLookup.OrderState {
         gatewayLots = input.readInt();
         isUndecided = input.readBoolean();
         requestId = isUndecided ? input.readLong() : 0;
-        securesLoss = input.readBoolean();
+
         isExempt = input.readBoolean();
         wasCreditUnavailable = input.readBoolean();
         reservedOpeningLots = input.readInt();
-        unfrozenLotLoss = isOpening ? 0 : input.readLong();
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

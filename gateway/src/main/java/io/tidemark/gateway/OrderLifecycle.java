@@ -1,8 +1,6 @@
 package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
-import io.tidemark.margin.MarginMath;
-import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
@@ -14,6 +12,8 @@ import io.tidemark.protocol.wire.Reason;
 
 /** Every change to a live order, from its departure for the engine to its end, with the credit and the lots that move with it. */
 final class OrderLifecycle {
+    private static final int FIRST_UNCOLLECTED_FREEZE_VERSION = 4;
+
     private final AccountStates accounts;
     private final Contracts contracts;
     private final Positions positions;
@@ -24,12 +24,12 @@ final class OrderLifecycle {
     private final CloseReserves reserves;
     private final ExemptCloses exemptCloses;
     private final EngineChannels engines;
-    private final FillAcks fillAcks;
+
     private final EventWriter events;
     private final Exposure exposure = new Exposure();
 
-    /** False between entries. */
-    private boolean hasDecidedConversion;
+    /** Whether a parked request may have stopped waiting. False between entries. */
+    private boolean hasEndedWait;
 
     OrderLifecycle(
             AccountStates accounts,
@@ -41,7 +41,6 @@ final class OrderLifecycle {
             CloseReserves reserves,
             ExemptCloses exemptCloses,
             EngineChannels engines,
-            FillAcks fillAcks,
             EventWriter events) {
         this.accounts = accounts;
         this.contracts = contracts;
@@ -53,7 +52,7 @@ final class OrderLifecycle {
         this.reserves = reserves;
         this.exemptCloses = exemptCloses;
         this.engines = engines;
-        this.fillAcks = fillAcks;
+
         this.events = events;
     }
 
@@ -85,7 +84,7 @@ final class OrderLifecycle {
         order.wasCreditUnavailable = request.wasCreditUnavailable;
         order.freezePrice = request.freezePrice;
         order.lotMargin = lotMargin;
-        order.securesLoss = request.lotLoss > 0;
+
         order.quantity = (int) request.quantity;
         order.clearFills();
         order.cancelRequestId = 0;
@@ -93,14 +92,13 @@ final class OrderLifecycle {
         exemptCloses.onVersionAdded(order, account);
         order.gatewayQuantity = gatewayQuantity;
         order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
-        holdExposure(order, account, order.quantity, Math.multiplyExact(lotMargin, order.quantity));
-        order.unfrozenLotLoss = request.unfrozenLotLoss;
-        if (order.isOpening && refusal == Reason.NONE) {
-            positions.addOpeningLots(order, order.quantity);
-        } else if (order.unfrozenLotLoss > 0) {
-            reserves.setUnfrozenLoss(account, order, order.unfrozenLotLoss, order.quantity);
+        holdExposure(order, account, order.quantity, Math.multiplyExact(Math.max(0, lotMargin), order.quantity));
+        if (refusal == Reason.NONE) {
+            if (order.isOpening) {
+                positions.addOpeningLots(order, order.quantity);
+            }
+            addReserve(request, account, order, order.quantity);
         }
-        reserves.addReserve(account, request.addedReserve);
         if (gatewayQuantity == order.quantity) {
             engines.sendPlace(order, protectionPrice, refusal);
             acceptOrder(order, account, request.requestId, order.frozen + (order.isOpening ? 0 : request.addedReserve));
@@ -138,17 +136,15 @@ final class OrderLifecycle {
         version.isConditional = isConditional;
         version.freezePrice = request.freezePrice;
         version.lotMargin = lotMargin;
-        version.unfrozenLotLoss = request.unfrozenLotLoss;
+
         version.isOpening = request.isOpening;
         exemptCloses.onVersionAdded(order, account);
-        order.securesLoss |= request.lotLoss > 0;
+
         holdExposure(order, account, version.isOpening == order.isOpening ? extraLots : 0, extraCents);
         if (version.isOpening) {
             positions.addOpeningLots(order, extraLots);
-        } else if (version.unfrozenLotLoss > 0) {
-            updateUnfrozenLoss(order, account);
         }
-        reserves.addReserve(account, request.addedReserve);
+        addReserve(request, account, order, extraLots);
         if (version.canOpen()) {
             version.gatewayQuantity = Math.min(version.quantity, order.filledQuantity + order.gatewayLots);
             version.provisionalCents = version.gatewayQuantity < version.quantity ? extraCents : 0;
@@ -180,10 +176,10 @@ final class OrderLifecycle {
         engines.requestRemoval(order, reason);
     }
 
-    /** Returns whether the conversion of a close was confirmed, refused or dropped since the previous call. */
-    boolean pollDecidedConversion() {
-        boolean result = hasDecidedConversion;
-        hasDecidedConversion = false;
+    /** Returns whether the conversion of a close was decided or dropped, or the fenced orders of an account have ended, since the previous call. */
+    boolean pollEndedWait() {
+        boolean result = hasEndedWait;
+        hasEndedWait = false;
         return result;
     }
 
@@ -211,7 +207,7 @@ final class OrderLifecycle {
         Invariant.check(version.isAtEngine(), "an engine answers an amendment", order.key);
         addProvisional(order, account, -version.provisionalCents);
         if (version.isOpening && !order.isOpening) {
-            hasDecidedConversion = true;
+            hasEndedWait = true;
             resolveConditionalVersions(order, /* isConverted= */ report.reason() == Reason.NONE);
         }
         if (report.reason() == Reason.NONE) {
@@ -220,7 +216,7 @@ final class OrderLifecycle {
             order.price = version.price;
             order.freezePrice = version.freezePrice;
             order.lotMargin = version.lotMargin;
-            order.unfrozenLotLoss = version.unfrozenLotLoss;
+
             if (version.isOpening && !order.isOpening) {
                 convertToOpening(order, account);
             }
@@ -241,39 +237,27 @@ final class OrderLifecycle {
                 order.isOpening ? Math.min(lots, Math.max(0, order.gatewayQuantity - order.filledQuantity)) : 0;
         order.addFill(lots, fill.price());
         order.heldLots -= lots;
-        addFrozen(order, account, -fill.frozenAmount());
         int engine = contracts.getContract(order.contract).engine();
-        if (FillAcks.isAwaited(fill)) {
-            account.member.freezeTotals[engine] +=
-                    order.epoch == holder.getEpoch() ? fill.frozenAmount() + fill.uncollectedFreeze() : 0;
-            holder.addUncollectedFreeze(account.member.getFundsSlice(), fill.uncollectedFreeze(), order.epoch);
+        long restCents = fill.actingVersion() < FIRST_UNCOLLECTED_FREEZE_VERSION ? 0 : fill.uncollectedFreeze();
+        long freezeCents = fill.frozenAmount() + Math.max(0, restCents);
+        addFrozen(order, account, -freezeCents);
+        if (fill.actingVersion() >= FIRST_UNCOLLECTED_FREEZE_VERSION && order.epoch == holder.getEpoch()) {
+            account.member.freezeTotals[engine] += freezeCents;
         }
-        boolean heldBothSides = account.holdsBothSides();
+        if (fill.actingVersion() == FIRST_UNCOLLECTED_FREEZE_VERSION) {
+            // The report of release 0.4.0 leaves this in the loan, and it may secure a loss.
+            holder.returnCredit(account.member.getFundsSlice(), restCents, order.epoch);
+        }
         positions.applyFill(order, lots);
         account.member.lastTradeIds[engine] = fill.tradeId();
         positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
-        long unfrozenLossCents = computeIncurredLoss(order, fill);
-        boolean hadUnfrozenLoss = updateUnfrozenLoss(order, account);
-        long lossCents = Math.max(
-                order.securesLoss || hasOpeningLoss(order, fill) || hasLowerTerms(order, fill)
-                        ? returnSecuredLoss(order, account)
-                        : 0,
-                computeClosingLoss(order, fill));
-        if (lossCents > 0 && FillAcks.isAwaited(fill)) {
-            fillAcks.sendLossReturn(account, order, fill, lossCents);
-        }
+        reserves.onFilled(account, order, lots, fill.price(), /* retainedCents= */ Math.max(0, -restCents));
         releaseExcess(order, account);
         if (!order.isOpening) {
             releaseLimits(order, account, order.isLongSide(), lots);
             holder.expireDenial(account.member.getFundsSlice());
         }
         events.emitFilled(account, order, fill);
-        boolean isWithheld = FillAcks.isAwaited(fill)
-                && order.epoch == holder.getEpoch()
-                && (heldBothSides || account.holdsBothSides());
-        long requestedCents =
-                reserves.onFilled(account, order, lots, fill.price(), isWithheld, hadUnfrozenLoss, unfrozenLossCents);
-        fillAcks.acknowledgeFill(account, order, fill, heldBothSides, requestedCents);
         if (order.getOpenQuantity() == 0) {
             releaseAll(order, account);
             endOrder(order, account);
@@ -300,39 +284,15 @@ final class OrderLifecycle {
         endOrder(order, account);
     }
 
-    /** Stops counting the account's losses that the marks have since reached, because the equity has them. */
-    void lowerUnfrozenLosses(AccountState account) {
-        if (positions.getLiveOrders().losses().isEmpty(account.index)) {
-            return;
+    /** Follows the addition of {@code lots} to the positions' ordered lots. */
+    private void addReserve(Request request, AccountState account, Order order, int lots) {
+        if (request.isBisected) {
+            account.bisectedOrderKey = order.key;
         }
-        for (Order close : orders.streamOrders(account).toList()) {
-            // An outdated mark proves nothing about a loss.
-            if (close.reservedLossLots == 0 || !engines.isResponsive(close.contract)) {
-                continue;
-            }
-            close.unfrozenLotLoss = limitUnfrozenLoss(close, close.unfrozenLotLoss, close.price, close.lotMargin);
-            for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
-                if (version.kind == UnconfirmedRequest.Kind.AMENDMENT) {
-                    version.unfrozenLotLoss =
-                            limitUnfrozenLoss(close, version.unfrozenLotLoss, version.price, version.lotMargin);
-                }
-            }
-            updateUnfrozenLoss(close, account);
+        reserves.onLotsOrdered(account, order.contract, request.isOpening, lots, request.addedReserve);
+        if (request.isUnfunded) {
+            reserves.onUnfundedClose(account);
         }
-    }
-
-    /** Makes the close reserves count the unfrozen losses of the restored orders. The marks must be restored first. */
-    void restoreReservedLots() {
-        for (Order order : orders.listOrders()) {
-            exposure.computeFigures(order);
-            positions.setUnfrozenLoss(order, exposure.getMaxUnfrozenLotLoss(), exposure.getUnfrozenLossLots());
-        }
-    }
-
-    /** Limits the unfrozen loss of a version of {@code close} to what it loses at the current mark beyond {@code lotFreeze}. */
-    private long limitUnfrozenLoss(Order close, long unfrozenLotLoss, long price, long lotFreeze) {
-        long excess = contracts.getCloseCalculator().computeExcessLoss(close.contract, close.isLongSide(), price);
-        return Math.max(0, Math.min(unfrozenLotLoss, excess - lotFreeze));
     }
 
     private void acceptOrder(Order order, AccountState account, long requestId, long frozenCents) {
@@ -354,56 +314,10 @@ final class OrderLifecycle {
         holder.addProvisional(account.member.getFundsSlice(), cents, order.epoch);
     }
 
-    /** The ledger records the loss of a fill out of its pool, so no order may reuse what the filled lots had frozen. */
-    private long returnSecuredLoss(Order order, AccountState account) {
-        long cents = order.frozen - exposure.computeFigures(order).getCents();
-        addFrozen(order, account, -cents);
-        holder.returnCredit(account.member.getFundsSlice(), cents, order.epoch);
-        return cents;
-    }
-
-    /** Returns whether an opening fill loses more than the tolerance. A market order secures that with its whole freeze. */
-    private boolean hasOpeningLoss(Order order, OrderFilledDecoder fill) {
-        return order.isOpening
-                && OffMarketLoss.computeOpeningExcess(
-                                contracts.computeLoss(order.contract, order.isBuy, fill.price()),
-                                fill.frozenAmount() / fill.quantity())
-                        > 0;
-    }
-
-    /** Returns whether the engine has collected by lower margin terms. The shard withholds what they free until this gateway has them. */
-    private boolean hasLowerTerms(Order order, OrderFilledDecoder fill) {
-        return order.isOpening
-                && fill.uncollectedFreeze() > 0
-                && fill.frozenAmount() / fill.quantity() < contracts.computeLotMargin(order.contract, fill.price());
-    }
-
-    /** Returns the loss of a closing fill if the margin that it releases may have secured some of that, and otherwise 0. */
-    private long computeClosingLoss(Order order, OrderFilledDecoder fill) {
-        long lotLoss = order.isOpening ? 0 : contracts.computeLoss(order.contract, order.isBuy, fill.price());
-        return OffMarketLoss.computeClosingExcess(
-                                lotLoss, contracts.getPortfolio().getLotMargin(order.contract))
-                        == 0
-                ? 0
-                : CloseReserves.capCents(MarginMath.multiplySaturated(fill.quantity(), lotLoss));
-    }
-
-    /** Returns how much of the unfrozen loss that the reserve counts for {@code order} is incurred by {@code fill}. */
-    private long computeIncurredLoss(Order order, OrderFilledDecoder fill) {
-        if (order.reservedLossLots == 0) {
-            return 0;
-        }
-        long lotLoss = Math.min(
-                order.reservedLotLoss,
-                reserves.computeMaxUnfrozenLoss(order.contract, order.isLongSide(), fill.price(), order.lotMargin));
-        return CloseReserves.capCents(
-                MarginMath.multiplySaturated(Math.min(fill.quantity(), order.reservedLossLots), lotLoss));
-    }
-
     /** Returns the released cents, with those of the account's close reserve. */
     private long releaseAll(Order order, AccountState account) {
         releaseGatewayLots(order, account, order.gatewayLots);
-        reserves.setUnfrozenLoss(account, order, /* lotLoss= */ 0, /* lots= */ 0);
+
         releaseOpeningLots(order, account, /* keptLots= */ 0);
         return releaseExposure(order, account, order.heldLots, order.frozen);
     }
@@ -413,7 +327,7 @@ final class OrderLifecycle {
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
         while (order.firstPending != null && order.firstPending.isAtEngine()) {
             addProvisional(order, account, -order.firstPending.provisionalCents);
-            hasDecidedConversion |= order.firstPending.isOpening && !order.isOpening;
+            hasEndedWait |= order.firstPending.isOpening && !order.isOpening;
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         if (order.cancelRequestId != 0) {
@@ -423,9 +337,7 @@ final class OrderLifecycle {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         exemptCloses.onOrderEnded(order, account);
-        if (order.epoch != holder.getEpoch()) {
-            reserves.onFencedOrderEnded(account);
-        }
+        hasEndedWait |= reserves.onOrderEnded(account, order);
         orders.removeOrder(order, account);
     }
 
@@ -449,32 +361,19 @@ final class OrderLifecycle {
     }
 
     private void convertToOpening(Order close, AccountState account) {
-        updateUnfrozenLoss(close, account);
+
         releaseExposure(close, account, close.heldLots, /* cents= */ 0);
         close.isOpening = true;
         close.heldLots = exposure.computeFigures(close).getLots(/* isOpening= */ true);
     }
 
-    /** Makes the close reserve count the unfrozen loss of the order's current versions. Returns whether that has changed. */
-    private boolean updateUnfrozenLoss(Order order, AccountState account) {
-        if (order.isOpening) {
-            return false;
-        }
-        exposure.computeFigures(order);
-        return reserves.setUnfrozenLoss(
-                account, order, exposure.getMaxUnfrozenLotLoss(), exposure.getUnfrozenLossLots());
-    }
-
     private void releaseExcess(Order order, AccountState account) {
-        boolean hasLowerLoss = updateUnfrozenLoss(order, account);
+
         exposure.computeFigures(order);
         releaseGatewayLots(order, account, order.gatewayLots - exposure.getGatewayLots());
         releaseOpeningLots(order, account, exposure.getLots(/* isOpening= */ true));
         releaseExposure(
                 order, account, order.heldLots - exposure.getLots(order.isOpening), order.frozen - exposure.getCents());
-        if (hasLowerLoss) {
-            reserves.releaseExcess(account);
-        }
     }
 
     private long releaseExposure(Order order, AccountState account, int lots, long cents) {

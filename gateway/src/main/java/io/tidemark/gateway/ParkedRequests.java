@@ -89,8 +89,7 @@ final class ParkedRequests {
             queue.progressTimeNs = nowNs;
         }
         Reason outcome = credit.completeClaim(queue.getFirst(), result);
-        // The failed claim of an estimate decides nothing. The request takes a search instead.
-        if (outcome != Reason.NONE && !queue.getFirst().isReserveEstimated) {
+        if (outcome != Reason.NONE) {
             Request request = queue.getFirst();
             request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
             if (!admission.tryDecideWithoutCredit(request, account, outcome)) {

@@ -11,7 +11,8 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Removes the positions in expired contracts at the end of the day. The last fills and cancels can still be in the engine's channel,
- * so an account with a live order in such a contract keeps its positions until all of those orders have ended.
+ * so an account with a live order in such a contract keeps its positions until all of those orders have ended. The
+ * close reserve does not wait, because the confirmed positions exclude expired contracts.
  */
 final class PositionExpiries {
     private final ExchangeSettings settings;
@@ -85,10 +86,6 @@ final class PositionExpiries {
 
     private void removeLots(AccountState account, int contract, boolean isLong, long lots) {
         positions.removeLots(account, contract, isLong, lots);
-        if (account.closingLots > 0) {
-            // The position may have been one leg of a hedge with a live close.
-            reserves.getSearches().scheduleSearch(account);
-        }
         events.emitExpiredPosition(
                 account,
                 contract,

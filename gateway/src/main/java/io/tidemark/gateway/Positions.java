@@ -1,9 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.Exchange;
-import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.UnfrozenLosses;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -16,11 +14,9 @@ final class Positions {
     private final AccountStates accounts;
     private final PositionStore closingLots = new PositionStore();
     private final PositionStore openingLots = new PositionStore();
-    private final UnfrozenLosses losses = new UnfrozenLosses();
-    private final LiveOrders liveOrders = new LiveOrders(closingLots, openingLots, losses);
     private PositionTable table;
 
-    /** The held lots again, with each account's in one array: {@link CloseReserves} reads all of them for a search. */
+    /** The held lots again, with each account's in one array: {@link CloseReserves} confirms all of them at once. */
     private PositionStore heldLots;
 
     Positions(Exchange exchange, AccountStates accounts) {
@@ -49,9 +45,9 @@ final class Positions {
         return closingLots;
     }
 
-    /** Returns what the close reserves count of the live orders. */
-    LiveOrders getLiveOrders() {
-        return liveOrders;
+    /** Returns the open lots of the opening orders. */
+    PositionStore getOpeningLots() {
+        return openingLots;
     }
 
     /** Changes {@link Order#reservedOpeningLots}. */
@@ -60,12 +56,15 @@ final class Positions {
         countOpeningLots(order, lots);
     }
 
-    /** Sets {@link Order#reservedLotLoss} and {@link Order#reservedLossLots}. */
-    void setUnfrozenLoss(Order close, long lotLoss, int lots) {
-        losses.addLots(close.account, close.contract, !close.isBuy, close.reservedLotLoss, -close.reservedLossLots);
-        losses.addLots(close.account, close.contract, !close.isBuy, lotLoss, lots);
-        close.reservedLotLoss = lotLoss;
-        close.reservedLossLots = lots;
+    /** Returns whether the account can hold both sides after any fills of its orders. */
+    boolean canHoldBothSides(AccountState account) {
+        boolean hasLongLots = account.longLots > 0;
+        boolean hasShortLots = account.shortLots > 0;
+        for (int entry = 0; entry < openingLots.getEntryCount(account.index); entry++) {
+            hasLongLots |= openingLots.getEntryLongLots(account.index, entry) > 0;
+            hasShortLots |= openingLots.getEntryShortLots(account.index, entry) > 0;
+        }
+        return hasLongLots && hasShortLots;
     }
 
     long getUnreservedLots(int account, int contract, boolean isLong) {

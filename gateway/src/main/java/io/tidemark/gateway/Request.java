@@ -40,12 +40,19 @@ final class Request {
     /** The freeze price of the latest evaluation, or {@link Messages#NO_PRICE}. */
     long freezePrice;
 
-    /** Of the latest evaluation: the loss that each lot freezes, the one that it leaves to its released margin, and what a close adds to its account's reserve. */
+    /** Of the latest evaluation: the loss that each lot of an opening order freezes. */
     long lotLoss;
 
-    long unfrozenLotLoss;
+    // Of the latest evaluation: what the order adds to its account's close reserve, and the need that a bisection has
+    // found.
     long addedReserve;
-    boolean isReserveEstimated;
+    long bisectedNeed;
+
+    /** Of the latest evaluation: whether the order becomes its account's bisected one. */
+    boolean isBisected;
+
+    /** Of the latest evaluation: whether it is a close that passes without its reserve. */
+    boolean isUnfunded;
 
     /** Of the latest evaluation: whether a close secures no loss because the funds for it did not arrive. */
     boolean wasCreditUnavailable;
@@ -63,13 +70,13 @@ final class Request {
     /** The amount of the pending claim, or 0. */
     long claimedCents;
 
-    /** While a close waits for a smaller claim, a step's permit or a conversion, the reason for which its funds were refused. Otherwise {@code NONE}. */
+    /** While an order waits for a smaller claim, a step's permit or a conversion, the reason for which its funds were refused. Otherwise {@code NONE}. */
     Reason stepDenial = Reason.NONE;
 
     /** The log time until which a step waits for its permit, or 0 before it has asked. */
     long permitDeadlineNs;
 
-    /** The smallest amount that was refused. A close that needs less tries again. */
+    /** The smallest amount that was refused. An order that needs less tries again. */
     long deniedCents;
 
     /** What a granted claim has taken. It is 0 between entries. */
@@ -112,7 +119,6 @@ final class Request {
         output.writeShort(stepDenial.value());
         output.writeLong(claimedCents);
         output.writeLong(deniedCents);
-        output.writeBoolean(isReserveEstimated);
         output.writeLong(permitDeadlineNs);
         output.writeInt(contract);
         if (!isReplace) {
@@ -137,7 +143,6 @@ final class Request {
         stepDenial = Reason.get(input.readShort());
         claimedCents = input.readLong();
         deniedCents = input.readLong();
-        isReserveEstimated = input.readBoolean();
         permitDeadlineNs = input.readLong();
         contract = input.readInt();
         if (!isReplace) {

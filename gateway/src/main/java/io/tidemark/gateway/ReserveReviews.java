@@ -16,12 +16,17 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.collections.MutableInteger;
 
 /**
- * Resizes the close reserves when their need changes without an order or a fill: after new marks, margin rates or spreads, and at
+ * Resizes the close reserves when their need changes without an order or a fill: after new or stale marks, margin rates or spreads, and at
  * the end of an exemption. An operator's change is complete only once each close that it left unfunded has its funds or has ended.
  */
 final class ReserveReviews {
-    private static final long MARK_REVIEW_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final int MAX_SEARCHES_PER_ENTRY = 64;
+    /** With the interval of {@link SampledMargins}, a pass starts within 500 ms of a mark's arrival. */
+    private static final long PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(400);
+
+    /** Marks are often stale only for one round trip, as after a failover. */
+    private static final long STALE_PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int MAX_RESIZES_PER_ENTRY = 64;
 
     private record PendingAck(
             int group,
@@ -31,7 +36,9 @@ final class ReserveReviews {
             MutableInteger relayedCancelCount) {}
 
     private final AccountStates accounts;
+    private final SampledMargins margins;
     private final CloseReserves reserves;
+    private final ReserveClaims claims;
     private final ExemptCloses exemptCloses;
     private final CancelRelay relay;
     private final MessageWriter writer;
@@ -45,17 +52,22 @@ final class ReserveReviews {
     private long passTimeNs = StateMachine.NO_DEADLINE;
     private int nextAccountIndex = -1;
 
-    /** Whether the running pass is the first after an upgrade. */
-    private boolean isUpgradePass;
+    // Of the margins for which the latest pass was scheduled.
+    private long marginVersion;
+    private int staleCount;
 
     private long nowNs;
 
     ReserveReviews(
             AccountStates accounts,
+            SampledMargins margins,
             CloseReserves reserves,
+            ReserveClaims claims,
             ExemptCloses exemptCloses,
             CancelRelay relay,
             MessageWriter writer) {
+        this.margins = margins;
+        this.claims = claims;
         this.relay = relay;
         this.exemptCloses = exemptCloses;
         this.accounts = accounts;
@@ -67,18 +79,16 @@ final class ReserveReviews {
         this.nowNs = nowNs;
     }
 
-    void schedulePass() {
-        passTimeNs = Math.min(passTimeNs, nowNs + MARK_REVIEW_DELAY_NS);
-    }
-
     /** Follows a part of an operator's change that can raise the need of {@code changedAccounts}. */
     void reviewAccounts(List<AccountState> changedAccounts) {
         for (AccountState account : changedAccounts) {
-            if (account.closingLots > 0) {
-                reserves.adjustReserve(account);
+            if (hasHedgeWithOrders(account)) {
+                reserves.reviewReserve(account);
                 if (reserves.awaitsFunding(account)) {
                     unfundedAccounts.add(account);
+                    account.awaitingChangeCount++;
                 }
+                claims.coverDeficit(account);
             }
         }
     }
@@ -86,7 +96,12 @@ final class ReserveReviews {
     /** Follows the revocation of the exemption of {@code member}. */
     void reviewMember(GatewayMember member) {
         reviewAccounts(member.accounts);
-        if (exemptCloses.awaitsReview(member)) {
+        awaitCloseReviews(member);
+    }
+
+    /** Delays the completion of the current change until {@link ExemptCloses} has reviewed the member's closes. */
+    void awaitCloseReviews(GatewayMember member) {
+        if (exemptCloses.awaitsReview(member) && !revokedMembers.contains(member.index)) {
             revokedMembers.add(member.index);
         }
     }
@@ -117,35 +132,41 @@ final class ReserveReviews {
     }
 
     void runPassStep() {
+        margins.sampleMarksIfDue();
+        if (marginVersion != margins.getVersion()) {
+            schedulePass(margins.getStaleCount() > staleCount ? STALE_PASS_DELAY_NS : PASS_DELAY_NS);
+            marginVersion = margins.getVersion();
+            staleCount = margins.getStaleCount();
+        }
         if (nextAccountIndex < 0 && nowNs >= passTimeNs) {
             passTimeNs = StateMachine.NO_DEADLINE;
             nextAccountIndex = 0;
         }
         List<AccountState> allAccounts = accounts.getAccounts();
-        for (int searchCount = 0; nextAccountIndex >= 0 && searchCount < MAX_SEARCHES_PER_ENTRY; ) {
+        for (int resizeCount = 0; nextAccountIndex >= 0 && resizeCount < MAX_RESIZES_PER_ENTRY; ) {
             if (nextAccountIndex == allAccounts.size()) {
                 nextAccountIndex = -1;
-                isUpgradePass = false;
+
                 return;
             }
             AccountState account = allAccounts.get(nextAccountIndex++);
-            if (account.closingLots > 0 && account.holdsBothSides() && !account.isSearchScheduled) {
-                if (isUpgradePass) {
-                    reserves.adjustUpgradedReserve(account);
-                } else {
-                    reserves.adjustReserve(account);
-                }
-                searchCount++;
+            if (account.isExitingSpread
+                    || (hasHedgeWithOrders(account) && (account.isDeficitDue || reserves.isOutdated(account)))) {
+                reserves.reviewReserve(account);
+                claims.coverDeficit(account);
+                resizeCount++;
             }
         }
     }
 
     /** Must follow the entry's last claim. */
     void sendDueAcks() {
+        if (reserves.pollNewDeficit()) {
+            schedulePass(PASS_DELAY_NS);
+        }
         for (int index = pendingAcks.size() - 1; index >= 0; index--) {
             PendingAck ack = pendingAcks.get(index);
-            ack.unfundedAccounts()
-                    .removeIf(account -> !reserves.awaitsFunding(account) || tryRelayCancels(ack, account));
+            ack.unfundedAccounts().removeIf(account -> tryEndWait(ack, account));
             ack.revokedMembers()
                     .removeIf(
                             member -> !exemptCloses.awaitsReview(Objects.requireNonNull(accounts.findMember(member))));
@@ -155,19 +176,20 @@ final class ReserveReviews {
                 ExchangeSettings.acknowledgeChange(ack.group(), ack.changeNumber(), writer);
                 pendingAcks.remove(index);
             } else {
-                schedulePass();
+                schedulePass(PASS_DELAY_NS);
             }
         }
     }
 
     long getNextDeadlineNs() {
-        return nextAccountIndex < 0 ? passTimeNs : 0;
+        return nextAccountIndex < 0 ? Math.min(passTimeNs, margins.getNextDeadlineNs()) : 0;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(passTimeNs);
         output.writeInt(nextAccountIndex);
-        output.writeBoolean(isUpgradePass);
+        output.writeLong(marginVersion);
+        output.writeInt(staleCount);
         writeAccounts(output, unfundedAccounts);
         Snapshots.writeEach(output, revokedMembers, output::writeInt);
         Snapshots.writeEach(output, pendingAcks, ack -> {
@@ -182,7 +204,8 @@ final class ReserveReviews {
     void readSnapshot(DataInput input) throws IOException {
         passTimeNs = input.readLong();
         nextAccountIndex = input.readInt();
-        isUpgradePass = input.readBoolean();
+        marginVersion = input.readLong();
+        staleCount = input.readInt();
         unfundedAccounts = readAccounts(input);
         revokedMembers = readMembers(input);
         Snapshots.readEach(
@@ -193,6 +216,20 @@ final class ReserveReviews {
                         readAccounts(input),
                         readMembers(input),
                         new MutableInteger(input.readInt()))));
+    }
+
+    private void schedulePass(long delayNs) {
+        passTimeNs = Math.min(passTimeNs, nowNs + delayNs);
+    }
+
+    private static boolean hasHedgeWithOrders(AccountState account) {
+        return account.closingLots > 0 && (account.hasConfirmedLots || account.hasUnconfirmedLots);
+    }
+
+    private boolean tryEndWait(PendingAck ack, AccountState account) {
+        boolean hasEnded = !reserves.awaitsFunding(account) || tryRelayCancels(ack, account);
+        account.awaitingChangeCount -= hasEnded ? 1 : 0;
+        return hasEnded;
     }
 
     private boolean tryRelayCancels(PendingAck ack, AccountState account) {
@@ -214,6 +251,7 @@ final class ReserveReviews {
     private List<AccountState> readAccounts(DataInput input) throws IOException {
         List<AccountState> selectedAccounts = new ArrayList<>();
         Snapshots.readEach(input, () -> selectedAccounts.add(accounts.getAccount(input.readInt())));
+        selectedAccounts.forEach(account -> account.awaitingChangeCount++);
         return selectedAccounts;
     }
 }

@@ -25,6 +25,7 @@ final class Shortfalls {
     private final OrderTable orders;
     private final OrderLifecycle lifecycle;
     private final CloseReserves reserves;
+    private final ReserveClaims claims;
     private final StepPacer pacer;
 
     /** By member. */
@@ -39,7 +40,9 @@ final class Shortfalls {
             OrderTable orders,
             OrderLifecycle lifecycle,
             CloseReserves reserves,
+            ReserveClaims claims,
             StepPacer pacer) {
+        this.claims = claims;
         this.reserves = reserves;
         this.accounts = accounts;
         this.contracts = contracts;
@@ -76,15 +79,10 @@ final class Shortfalls {
     private void reduceFrozen(int memberIndex, long maxFrozen, int epoch, long[] missingCents) {
         GatewayMember member = accounts.findMember(memberIndex);
         queued.remove(memberIndex);
-        if (member == null || member.frozen <= maxFrozen) {
+        if (member == null || member.frozen + member.withheldCredit <= maxFrozen) {
             return;
         }
-        for (AccountState account : member.accounts) {
-            if (account.closeReserve > 0) {
-                lifecycle.lowerUnfrozenLosses(account);
-            }
-        }
-        releaseOutdatedReserves(memberIndex);
+        reserves.releaseExcess(member);
         var shortfall = new ShortfallCancels(maxFrozen, epoch, orders.getNumberBound());
         if (!pacer.trySpend(member.orderCount, member.accounts.size())) {
             queued.put(memberIndex, shortfall);
@@ -103,16 +101,11 @@ final class Shortfalls {
         } while (endPass(shortfall));
     }
 
-    /** A shortfall precedes the review that follows new marks. This keeps the reached losses, as it may not be confirmed. */
+    /** A shortfall precedes the review that follows new marks. */
     void releaseOutdatedReserves(int memberIndex) {
         GatewayMember member = accounts.findMember(memberIndex);
-        if (member == null) {
-            return;
-        }
-        for (AccountState account : member.accounts) {
-            if (account.closeReserve > 0) {
-                reserves.releaseExcess(account);
-            }
+        if (member != null) {
+            reserves.releaseExcess(member);
         }
     }
 
@@ -156,9 +149,10 @@ final class Shortfalls {
      */
     private long sumKeptMissingCents(
             GatewayMember member, List<Order> candidates, long maxFrozen, int epoch, long[] missingCents) {
-        long excessCents = reserves.sumReserves(member.index)
-                - maxFrozen
-                - Arrays.stream(missingCents).sum();
+        long excessCents =
+                member.accounts.stream().mapToLong(AccountState::getReserve).sum()
+                        - maxFrozen
+                        - Arrays.stream(missingCents).sum();
         for (Order order : candidates) {
             if (order.epoch == epoch) {
                 excessCents += order.frozen - (order.isBeingCancelled() ? assumeFilled(order, missingCents) : 0);
@@ -184,18 +178,17 @@ final class Shortfalls {
     private boolean endPass(ShortfallCancels shortfall) {
         List<AccountState> holders = shortfall.getClosingAccounts().stream()
                 .map(accounts::getAccount)
-                .filter(account -> account.closeReserve > 0)
+                .filter(account -> account.getReserve() > 0)
                 .toList();
-        long reserveCents =
-                holders.stream().mapToLong(account -> account.closeReserve).sum();
+        long reserveCents = holders.stream().mapToLong(AccountState::getReserve).sum();
         if (shortfall.endPass(reserveCents)) {
             return true;
         }
         for (AccountState account : holders) {
             if (reserveCents > shortfall.getMaxFrozen()) {
                 long excessCents = reserveCents - shortfall.getMaxFrozen();
-                reserveCents -= account.closeReserve;
-                reserves.revokeReserve(account, excessCents);
+                reserveCents -= account.getReserve();
+                claims.revokeReserve(account, excessCents);
             }
         }
         return false;

@@ -1,9 +1,11 @@
 package io.tidemark.gateway;
 
+import io.tidemark.margin.HedgeGroup;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which closes may raise the requirement without funds: a small step out of a spread, and any close of a member that
@@ -28,6 +31,7 @@ final class SpreadExits {
 
     private static final int BASELINE_ACCOUNT = 0;
 
+    private final ExchangeSettings settings;
     private final Contracts contracts;
     private final Positions positions;
     private final Map<Integer, Exit> exitsByAccount = new TreeMap<>();
@@ -60,7 +64,8 @@ final class SpreadExits {
         boolean isStepLong;
     }
 
-    SpreadExits(Contracts contracts, Positions positions, StepPermits permits) {
+    SpreadExits(ExchangeSettings settings, Contracts contracts, Positions positions, StepPermits permits) {
+        this.settings = settings;
         this.permits = permits;
         this.contracts = contracts;
         this.positions = positions;
@@ -95,9 +100,8 @@ final class SpreadExits {
             return StepResult.REFUSED;
         }
         boolean continuesExit = exit.stepContract != ReferenceData.NOT_FOUND
-                && contracts
-                        .getCloseCalculator()
-                        .areInOneHedge(exit.baseline, BASELINE_ACCOUNT, contract, exit.stepContract);
+                && HedgeGroup.areInOneHedge(
+                        settings.getReferenceData(), exit.baseline, BASELINE_ACCOUNT, contract, exit.stepContract);
         long firstLotCents = !account.isExitingSpread && lots == 1 && deficit == 0 ? increase : 0;
         long singleLotCents = continuesExit ? exit.singleLotCents : firstLotCents;
         long ownStepCents = computeStepCents(account, contract, isLong);
@@ -122,10 +126,16 @@ final class SpreadExits {
         return StepResult.ADDED;
     }
 
-    /** Returns whether the live closes may stay although they need {@code deficit} beyond the account's reserve. */
-    boolean tryKeepCloses(AccountState account, long deficit) {
+    /** Returns whether the live closes may stay although the account's reserve lacks funds. {@code bisected} is its bisected order. */
+    boolean allowsDeficit(AccountState account, @Nullable Order bisected) {
         if (isExempt(account.member) || !account.isExitingSpread) {
             return isExempt(account.member);
+        }
+        long deficit = account.unfundedReserve;
+        if (bisected != null && bisected.lotMargin < 0) {
+            // A step is measured by the requirement, so it counts all released margin, which a higher mark has raised.
+            long lotCents = Math.max(0, contracts.getPortfolio().getLotMargin(bisected.contract) + bisected.lotMargin);
+            deficit = Math.max(0, deficit - MarginMath.multiplySaturated(bisected.heldLots, lotCents));
         }
         Exit exit = getOrCreateExit(account);
         return isWithinStep(account, exit, deficit, Math.max(exit.singleLotCents, computeLiveStepCents(account, exit)));
@@ -140,8 +150,8 @@ final class SpreadExits {
             long lotLoss = OffMarketLoss.computeClosingExcess(
                     contracts.computeLoss(order.contract, order.isBuy, price),
                     contracts.getPortfolio().getLotMargin(order.contract));
-            exit.lossCents = CloseReserves.capCents(
-                    exit.lossCents + CloseReserves.capCents(MarginMath.multiplySaturated(lots, lotLoss)));
+            exit.lossCents = MarginMath.capCents(
+                    exit.lossCents + MarginMath.capCents(MarginMath.multiplySaturated(lots, lotLoss)));
         }
     }
 
@@ -262,7 +272,7 @@ final class SpreadExits {
     }
 
     private long computeRequirement(PositionStore store, int account) {
-        return CloseReserves.capCents(contracts.getPortfolio().computeRequirement(store, account));
+        return MarginMath.capCents(contracts.getPortfolio().computeRequirement(store, account));
     }
 
     /** Returns the margin of the step that limits the exit, or 0 if its leg has no live close. */

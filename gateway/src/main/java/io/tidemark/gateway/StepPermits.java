@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.base.Snapshots;
@@ -43,7 +44,7 @@ final class StepPermits {
 
     void setStepLoss(int member, long cents) {
         if (cents > 0) {
-            stepLosses.put(member, CloseReserves.capCents(cents));
+            stepLosses.put(member, MarginMath.capCents(cents));
         } else {
             stepLosses.remove(member);
         }

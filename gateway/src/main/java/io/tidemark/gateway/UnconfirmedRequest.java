@@ -22,7 +22,7 @@ final class UnconfirmedRequest {
     long price;
     long freezePrice;
     long lotMargin;
-    long unfrozenLotLoss;
+
     int quantity;
     int gatewayQuantity;
 

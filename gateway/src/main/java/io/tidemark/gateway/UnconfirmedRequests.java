@@ -56,7 +56,6 @@ final class UnconfirmedRequests {
         pending.price = price;
         pending.freezePrice = Messages.NO_PRICE;
         pending.lotMargin = 0;
-        pending.unfrozenLotLoss = 0;
         pending.gatewayQuantity = quantity;
         pending.isOpening = order.isOpening;
         pending.isConditional = false;
@@ -108,7 +107,6 @@ final class UnconfirmedRequests {
                 output.writeLong(pending.provisionalCents);
                 output.writeBoolean(pending.isOpening);
                 output.writeBoolean(pending.isConditional);
-                output.writeLong(pending.unfrozenLotLoss);
             }
         }
     }
@@ -125,7 +123,6 @@ final class UnconfirmedRequests {
             pending.provisionalCents = input.readLong();
             pending.isOpening = input.readBoolean();
             pending.isConditional = input.readBoolean();
-            pending.unfrozenLotLoss = input.readLong();
         });
     }
 

@@ -1,0 +1,165 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.MarginMath;
+import io.tidemark.protocol.Money;
+import io.tidemark.protocol.wire.Reason;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes an order's own freeze together with what it adds to its account's close reserve. After a denial it tries the smaller reserve
+ * of a bisection, and then a close may be a step. Each method returns {@code NONE}, {@link Request#PARKED} or the reason to reject, and its
+ * {@code denial} is {@code NONE} unless a claim of the request has failed.
+ */
+final class OrderFunding {
+    private final Contracts contracts;
+    private final CreditCheck credit;
+    private final CloseReserves reserves;
+    private long nowNs;
+
+    OrderFunding(Contracts contracts, CreditCheck credit, CloseReserves reserves) {
+        this.contracts = contracts;
+        this.credit = credit;
+        this.reserves = reserves;
+    }
+
+    void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
+    }
+
+    boolean isExempt(AccountState account) {
+        return reserves.getExits().isExempt(account.member);
+    }
+
+    /** Passes a new close of an exempt member, and returns its lot margin. In a hedge, the shard retains what it releases beyond its loss. */
+    long exemptClose(Request request, AccountState account, long uncoveredLoss) {
+        request.isUnfunded = account.hasConfirmedLots;
+        request.isBisected = account.hasConfirmedLots && account.bisectedOrderKey == 0;
+        return account.hasConfirmedLots ? Math.min(0, uncoveredLoss) : 0;
+    }
+
+    /** Takes {@code cents}, and what {@code lots} of a new order or of a further version of {@code replaced} add to the reserve. */
+    Reason fundOpeningLots(
+            Request request, AccountState account, @Nullable Order replaced, int lots, long cents, Reason denial) {
+        Reason outcome = denial == Reason.NONE ? fundLots(request, account, replaced, lots, 0, cents, denial) : denial;
+        boolean mayNeedLess = account.hasConfirmedLots && lots > 0 && cents < request.deniedCents;
+        return outcome == Reason.INSUFFICIENT_FUNDS && mayNeedLess
+                ? fundLots(request, account, replaced, lots, /* lotMargin= */ 0, cents, outcome)
+                : outcome;
+    }
+
+    /** Funds a new close that freezes {@code lotMargin} for each lot. A negative one bisects it, and requires a {@code denial}. */
+    Reason fundNewClose(Request request, AccountState account, long lotMargin, Reason denial) {
+        int lots = (int) request.quantity;
+        long cents = MarginMath.multiplySaturated(lots, Math.max(0, lotMargin));
+        return fundLots(request, account, /* replaced= */ null, lots, lotMargin, MarginMath.capCents(cents), denial);
+    }
+
+    /** Takes {@code cents}, and what a version of {@code close} with {@code extraLots} more lots and {@code lotMargin} adds to the reserve. */
+    Reason fundReplacedClose(
+            Request request,
+            AccountState account,
+            Order close,
+            int extraLots,
+            long lotMargin,
+            long cents,
+            Reason denial) {
+        boolean retainsLess =
+                account.bisectedOrderKey == close.key && close.lotMargin < 0 && lotMargin > close.lotMargin;
+        if (isExempt(account) || (extraLots == 0 && !retainsLess)) {
+            request.isUnfunded = isExempt(account) && account.hasConfirmedLots;
+            return acquireFunds(request, account, close.contract, close.isBuy, /* lots= */ 0, cents, denial);
+        }
+        Reason outcome =
+                denial == Reason.NONE ? fundLots(request, account, close, extraLots, lotMargin, cents, denial) : denial;
+        if (outcome != Reason.NONE && outcome != Request.PARKED) {
+            outcome = fundLots(request, account, close, extraLots, lotMargin, cents, outcome);
+        }
+        return cents > 0 ? outcome : judgeStep(request, account, close.contract, close.isBuy, extraLots, outcome);
+    }
+
+    /** Judges a bisected close as a step out of a spread, if {@code outcome} refuses its reserve. */
+    Reason judgeStep(Request request, AccountState account, int contract, boolean isBuy, int lots, Reason outcome) {
+        SpreadExits exits = reserves.getExits();
+        if (outcome == Reason.NONE || outcome == Request.PARKED || !exits.canTakeStep(account)) {
+            return outcome;
+        }
+        credit.abandonClaim(request, account);
+        long deficit = account.unfundedReserve;
+        long increase = Math.max(0, request.bisectedNeed - account.getReserve() - deficit);
+        request.stepDenial = Reason.NONE;
+        return switch (exits.addStep(account, contract, /* isLong= */ !isBuy, lots, deficit, increase)) {
+            case ADDED -> {
+                request.addedReserve = 0;
+                request.isUnfunded = true;
+                yield Reason.NONE;
+            }
+            case AWAITS_PERMIT -> awaitPermit(request, outcome);
+            case REFUSED -> outcome;
+        };
+    }
+
+    private Reason awaitPermit(Request request, Reason denial) {
+        if (request.isOvertaking) {
+            return Request.PARKED;
+        }
+        if (request.permitDeadlineNs == 0) {
+            request.permitDeadlineNs = nowNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
+        }
+        request.stepDenial = nowNs < request.permitDeadlineNs ? denial : Reason.NONE;
+        return nowNs < request.permitDeadlineNs ? Request.PARKED : denial;
+    }
+
+    /** After a {@code denial}, it bisects the account's bisected order, or else this one. A close with retained margin takes over that role. */
+    private Reason fundLots(
+            Request request,
+            AccountState account,
+            @Nullable Order replaced,
+            int lots,
+            long lotMargin,
+            long cents,
+            Reason denial) {
+        int contract = replaced == null ? request.contract : replaced.contract;
+        boolean isBuy = replaced == null ? request.isBuy : replaced.isBuy;
+        boolean isOpening = request.isOpening;
+        boolean isLong = isBuy == isOpening;
+        Order bisected = reserves.getBisectedOrder(account);
+        boolean isBisectedClose = replaced != null && replaced == bisected && !isOpening;
+        request.isBisected = false;
+        if (!account.hasConfirmedLots || (denial == Reason.NONE && !isBisectedClose)) {
+            request.addedReserve = reserves.computeIncrease(account, contract, isLong, isOpening, lots, cents);
+        } else {
+            if (lotMargin < 0 || (bisected == null && isOpening)) {
+                request.isBisected = true;
+                bisected = replaced;
+            }
+            request.bisectedNeed = bisected == null && !request.isBisected
+                    ? reserves.computeRangeNeed(account, contract, isLong, isOpening, lots)
+                    : reserves.computeBisectedNeed(
+                            account, contract, isLong, isOpening, lots, lotMargin, replaced, bisected);
+            request.addedReserve =
+                    reserves.toIncrease(account, contract, isLong, isOpening, lots, request.bisectedNeed, cents);
+        }
+        return acquireFunds(
+                request, account, contract, isBuy, isOpening ? lots : 0, cents + request.addedReserve, denial);
+    }
+
+    /** A {@code denial} holds only for the amount that was refused, and for larger ones. {@code lots} count toward the position limits. */
+    private Reason acquireFunds(
+            Request request, AccountState account, int contract, boolean isBuy, int lots, long cents, Reason denial) {
+        if (cents == 0 && !request.isOpening) {
+            return Reason.NONE;
+        } else if (cents > Money.MAX_CENTS) {
+            request.deniedCents = cents;
+            return Reason.INVALID_QUANTITY;
+        } else if (denial != Reason.NONE && cents >= request.deniedCents) {
+            return denial;
+        }
+        Reason outcome = credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, lots, cents);
+        if (outcome == Request.PARKED) {
+            request.stepDenial = denial;
+        } else if (outcome != Reason.NONE) {
+            request.deniedCents = cents;
+        }
+        return outcome;
+    }
+}

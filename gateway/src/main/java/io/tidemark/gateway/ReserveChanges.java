@@ -1,0 +1,135 @@
+package io.tidemark.gateway;
+
+import io.tidemark.escrow.Holder;
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.CreditRanges;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.wire.AllocationDecoder;
+import io.tidemark.protocol.wire.ReserveGrantDecoder;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.stream.IntStream;
+
+/** The events that change the confirmed positions or the credit of many accounts at once: a sweep, a spread, an expiry, a fence and an upgrade. */
+final class ReserveChanges {
+    private final AccountStates accounts;
+    private final Positions positions;
+    private final OrderTable orders;
+    private final Holder holder;
+    private final SampledMargins margins;
+    private final ConfirmedPositions confirmed;
+    private final CloseReserves reserves;
+    private final ReserveClaims claims;
+
+    /** Whether the reserves are those of release 0.4.0, and no positions are confirmed. */
+    private boolean isUpgradePending;
+
+    ReserveChanges(
+            AccountStates accounts,
+            Positions positions,
+            OrderTable orders,
+            Holder holder,
+            SampledMargins margins,
+            ConfirmedPositions confirmed,
+            CloseReserves reserves,
+            ReserveClaims claims) {
+        this.accounts = accounts;
+        this.positions = positions;
+        this.orders = orders;
+        this.holder = holder;
+        this.margins = margins;
+        this.confirmed = confirmed;
+        this.reserves = reserves;
+        this.claims = claims;
+    }
+
+    /** Follows an {@code Allocation} that the holder has applied. A sweep must find the funds that the orders do not need. */
+    void onAllocation(AllocationDecoder allocation) {
+        if (allocation.allowance() == 0 && ResourceIds.isFunds(allocation.resource())) {
+            GatewayMember member = accounts.findMember(ResourceIds.getOwner(allocation.resource()));
+            if (member != null) {
+                reserves.releaseEstimates(member);
+            }
+        }
+    }
+
+    /** Must precede the announcement of new spreads, after which the shards grant their credit. */
+    void applyTerms(ReferenceData terms) {
+        ReferenceData previous = margins.getTerms();
+        CreditRanges previousRanges = margins.getCreditRanges();
+        margins.applyTerms(terms);
+        boolean hasNewSpread = terms.getSpreads().size() > previous.getSpreads().size();
+        boolean hasExpiry = IntStream.range(0, previous.getContractCount())
+                .anyMatch(contract -> terms.isExpired(contract) && !previous.isExpired(contract));
+        if (!hasNewSpread && !hasExpiry) {
+            return;
+        }
+        for (AccountState account : accounts.getAccounts()) {
+            if (hasNewSpread && account.hasConfirmedLots && (account.closingLots > 0 || account.hasUnconfirmedLots)) {
+                previousRanges.loadPositions(confirmed.getLots(), account.index);
+                reserves.reviewReserve(account, previousRanges.getMaxCredit());
+            }
+            if (hasExpiry && hasExpiredLots(account, terms)) {
+                reserves.confirmPositions(account);
+            }
+        }
+    }
+
+    /** Moves the holder to {@code epoch}. The last fills of the fenced orders may still be in a channel, and the shard may have them. */
+    void advanceEpoch(int epoch) {
+        for (AccountState account : accounts.getAccounts()) {
+            claims.abandonClaim(account);
+            reserves.dropReserve(account);
+            account.fencedOrderCount = positions.canHoldBothSides(account) ? account.orderCount : 0;
+        }
+        holder.advanceEpoch(epoch);
+        for (AccountState account : accounts.getAccounts()) {
+            if (account.holdsBothSides()) {
+                reserves.confirmPositions(account);
+            }
+        }
+    }
+
+    /** Takes effect in the first entry after an upgrade. */
+    void adoptUpgradedReserves() {
+        if (!isUpgradePending) {
+            return;
+        }
+        isUpgradePending = false;
+        margins.sampleMarks();
+        for (AccountState account : accounts.getAccounts()) {
+            claims.abandonClaim(account);
+            if (account.orderCount > 0 && positions.canHoldBothSides(account)) {
+                account.fencedOrderCount = (int) orders.streamOrders(account)
+                        .filter(order -> order.epoch != holder.getEpoch())
+                        .count();
+            }
+            if (account.holdsBothSides() || account.hasReserve()) {
+                reserves.adoptReserve(account);
+            }
+        }
+    }
+
+    /** Applies a grant that a shard of release 0.4.0 has sent before the upgrade. */
+    void onGrant(ReserveGrantDecoder grant) {
+        if (grant.epoch() == holder.getEpoch()) {
+            reserves.addGrant(accounts.getAccount(grant.account()), grant.amount());
+        }
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeBoolean(isUpgradePending);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        isUpgradePending = input.readBoolean();
+    }
+
+    private boolean hasExpiredLots(AccountState account, ReferenceData terms) {
+        PositionStore lots = confirmed.getLots();
+        return IntStream.range(0, lots.getEntryCount(account.index))
+                .anyMatch(entry -> terms.isExpired(lots.getEntryContract(account.index, entry)));
+    }
+}

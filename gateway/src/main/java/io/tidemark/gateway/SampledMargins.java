@@ -1,0 +1,182 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.Contract;
+import io.tidemark.margin.CreditRanges;
+import io.tidemark.margin.LinearBounds;
+import io.tidemark.margin.MarginRanges;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The lot margins by which close reserves are computed. They follow the marks at most once in an interval, so that an account's cached
+ * figures stay valid in between. A contract whose mark is stale counts at every price within its widest limits of the day.
+ */
+final class SampledMargins {
+    private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Contracts contracts;
+    private final EngineChannels engines;
+
+    private ReferenceData terms;
+    private MarginRanges ranges;
+    private LinearBounds linearBounds;
+    private CreditRanges creditRanges;
+
+    // By contract, the widest limits of the day.
+    private long[] lowerLimits = {};
+    private long[] upperLimits = {};
+
+    private long version;
+    private int staleCount;
+    private boolean hasNewMarks;
+
+    // When a sample is next due, and when new marks may cause one.
+    private long periodicSampleNs;
+    private long earliestSampleNs;
+
+    private long nowNs;
+
+    SampledMargins(Contracts contracts, EngineChannels engines, ReferenceData referenceData) {
+        this.contracts = contracts;
+        this.engines = engines;
+        createCalculators(referenceData);
+        for (int contract = 0; contract < lowerLimits.length; contract++) {
+            ranges.setPrices(contract, contracts.getMark(contract), contracts.getMark(contract));
+        }
+        updateCalculators();
+    }
+
+    void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
+    }
+
+    ReferenceData getTerms() {
+        return terms;
+    }
+
+    LinearBounds getLinearBounds() {
+        return linearBounds;
+    }
+
+    CreditRanges getCreditRanges() {
+        return creditRanges;
+    }
+
+    /** Returns a number that changes with the margins and the terms. */
+    long getVersion() {
+        return version;
+    }
+
+    /** Returns the number of contracts whose marks were stale at the latest sample. */
+    int getStaleCount() {
+        return staleCount;
+    }
+
+    void onMarksChanged() {
+        hasNewMarks = true;
+    }
+
+    /** The marks may be of any age after the time that the log omits. */
+    void onLeaderChange() {
+        periodicSampleNs = 0;
+    }
+
+    /** Follows {@link Contracts#applySettings}. The previous calculators keep the previous terms. */
+    void applyTerms(ReferenceData referenceData) {
+        if (referenceData != terms) {
+            createCalculators(referenceData);
+            sampleMarks();
+            updateCalculators();
+            version++;
+        }
+    }
+
+    void onDayClosed() {
+        widenLimits(/* keptCount= */ 0);
+    }
+
+    void sampleMarksIfDue() {
+        if (nowNs >= periodicSampleNs || (hasNewMarks && nowNs >= earliestSampleNs)) {
+            sampleMarks();
+        }
+    }
+
+    void sampleMarks() {
+        boolean hasChanged = false;
+        staleCount = 0;
+        for (int contract = 0; contract < lowerLimits.length; contract++) {
+            long mark = contracts.getMark(contract);
+            if (terms.isExpired(contract) || engines.isResponsive(contract)) {
+                hasChanged |= ranges.setPrices(contract, mark, mark);
+            } else {
+                staleCount++;
+                hasChanged |= ranges.setPrices(
+                        contract, Math.min(mark, lowerLimits[contract]), Math.max(mark, upperLimits[contract]));
+            }
+        }
+        hasNewMarks = false;
+        periodicSampleNs = nowNs + INTERVAL_NS;
+        if (hasChanged) {
+            earliestSampleNs = periodicSampleNs;
+            updateCalculators();
+            version++;
+        }
+    }
+
+    long getNextDeadlineNs() {
+        return hasNewMarks ? earliestSampleNs : StateMachine.NO_DEADLINE;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        ranges.writeTo(output);
+        Snapshots.writeLongs(output, lowerLimits);
+        Snapshots.writeLongs(output, upperLimits);
+        Snapshots.writeLongs(output, version, periodicSampleNs, earliestSampleNs);
+        output.writeInt(staleCount);
+        output.writeBoolean(hasNewMarks);
+    }
+
+    void readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
+        createCalculators(referenceData);
+        ranges.readFrom(input);
+        Snapshots.readLongs(input, lowerLimits);
+        Snapshots.readLongs(input, upperLimits);
+        version = input.readLong();
+        periodicSampleNs = input.readLong();
+        earliestSampleNs = input.readLong();
+        staleCount = input.readInt();
+        hasNewMarks = input.readBoolean();
+        updateCalculators();
+    }
+
+    private void createCalculators(ReferenceData referenceData) {
+        terms = referenceData;
+        ranges = new MarginRanges(terms);
+        linearBounds = new LinearBounds(ranges);
+        creditRanges = new CreditRanges(ranges);
+        widenLimits(lowerLimits.length);
+    }
+
+    /** Extends the limits of the first {@code keptCount} contracts to the current ones, and replaces the others. */
+    private void widenLimits(int keptCount) {
+        lowerLimits = Arrays.copyOf(lowerLimits, terms.getContractCount());
+        upperLimits = Arrays.copyOf(upperLimits, terms.getContractCount());
+        for (int index = 0; index < lowerLimits.length; index++) {
+            Contract contract = terms.getContract(index);
+            boolean isKept = index < keptCount;
+            lowerLimits[index] = Math.min(contract.lowerLimit(), isKept ? lowerLimits[index] : Long.MAX_VALUE);
+            upperLimits[index] = Math.max(contract.upperLimit(), isKept ? upperLimits[index] : Long.MIN_VALUE);
+        }
+    }
+
+    private void updateCalculators() {
+        linearBounds.updateBounds();
+        creditRanges.updateMargins();
+    }
+}
