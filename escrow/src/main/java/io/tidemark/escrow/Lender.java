@@ -192,13 +192,10 @@ public final class Lender {
         }
     }
 
-    /** Records what a fill on {@code engine} has collected of its freeze, and the rest, which the holder releases once it has that fill. */
-    public void addFilledFreeze(
-            Pool pool, int holder, int epoch, int engine, long collectedAmount, long uncollectedAmount) {
-        if (collectedAmount != 0 || uncollectedAmount != 0) {
-            Loan loan = getOrAddLoan(pool, holder, epoch);
-            loan.addFilledFreeze(engine, collectedAmount + uncollectedAmount);
-            loan.reportedUncollectedTotal += uncollectedAmount;
+    /** Records what the lots of a fill on {@code engine} had frozen. */
+    public void addFilledFreeze(Pool pool, int holder, int epoch, int engine, long amount) {
+        if (amount != 0) {
+            getOrAddLoan(pool, holder, epoch).addFilledFreeze(engine, amount);
         }
     }
 
@@ -253,15 +250,15 @@ public final class Lender {
         }
     }
 
-    /** Changes what is kept from grants and withdrawals by {@code amount}. Claims that need it wait instead of being denied. */
-    public void addWithheld(Pool pool, long amount) {
-        if (amount != 0) {
-            pool.withheld = Math.addExact(pool.withheld, amount);
+    /** Changes the withheld credit of a loan, unless that is reclaimed. The caller includes the sum in {@link #setTargets}. */
+    public void addWithheldCredit(Pool pool, int holder, int epoch, long amount) {
+        if (epoch >= firstUnreclaimedEpoch[holder]) {
+            getOrAddLoan(pool, holder, epoch).withheldCredit += amount;
             markDirty(pool);
         }
     }
 
-    /** Changes the part of the withheld amount that counts as frozen by {@code amount}. Claims that need it are denied. */
+    /** Changes what is kept from grants and withdrawals by {@code amount}. Claims that need it are denied. */
     public void addBlocked(Pool pool, long amount) {
         if (amount != 0) {
             pool.blocked = Math.addExact(pool.blocked, amount);
@@ -269,13 +266,12 @@ public final class Lender {
         }
     }
 
-    /**
-     * Lends up to {@code amount} of funds that the holder freezes at once, ahead of all requests and holds, and returns how much.
-     * The caller tells the holder. What the pool lacks becomes pending margin.
-     */
-    public long lendReserve(Pool pool, int holder, int epoch, long amount) {
-        markDirty(pool);
-        return pool.lendSettled(getOrAddLoan(pool, holder, epoch), amount);
+    /** Sets what the pool may gain when the gateways confirm their fills. Claims that need it wait instead of being denied. */
+    public void setUnconfirmedCredit(Pool pool, long amount) {
+        if (pool.unconfirmedCredit != amount) {
+            pool.unconfirmedCredit = amount;
+            markDirty(pool);
+        }
     }
 
     /** Sets which holders' waiting requests are not denied, because the pool is about to gain credit. It affects no later request. */
@@ -389,9 +385,6 @@ public final class Lender {
         Loan loan = getOrAddLoan(pool, holder, creditReturn.epoch());
         pool.lendCredit(loan, -creditReturn.amount());
         loan.provisional = loan.isFenced ? 0 : Math.max(0, creditReturn.provisionalAmount());
-        if (creditReturn.actingVersion() >= 4) {
-            loan.releasedUncollectedTotal = creditReturn.uncollectedTotal();
-        }
         if (!loan.isReturnDue() && creditReturn.amount() > 0) {
             pool.lastReleaseTimeNs = nowNs;
         }

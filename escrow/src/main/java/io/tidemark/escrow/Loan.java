@@ -53,9 +53,8 @@ final class Loan {
     /** The holder's {@link Slice#provisional} amount, as of its latest return. */
     long provisional;
 
-    // The freeze that fills have not collected: by the engines' reports, and as of the holder's latest return.
-    long reportedUncollectedTotal;
-    long releasedUncollectedTotal;
+    /** The part of a gateway's close reserves that the ledger collects with the margin. It is not {@link #outstanding}. */
+    long withheldCredit;
 
     /** By engine, what a gateway had frozen for the filled lots. Omitted engines have 0. */
     long[] freezeTotals = NO_TOTALS;
@@ -88,8 +87,8 @@ final class Loan {
 
     /** Returns the most that a sweep or a reclaim can recover. A fence frees the frozen part too. */
     long getRecoverable() {
-        return Math.max(
-                0, isFenced ? outstanding : Math.min(outstanding, SaturatingMath.add(idleLimit, estimateBound)));
+        long lentAmount = isFenced ? outstanding : Math.min(outstanding, SaturatingMath.add(idleLimit, estimateBound));
+        return Math.max(0, lentAmount) + (isFenced || idleLimit > 0 ? Math.max(0, withheldCredit) : 0);
     }
 
     boolean isCutUnanswered() {
@@ -160,8 +159,7 @@ final class Loan {
                 || denialThreshold != NO_DENIAL
                 || isFenced
                 || provisional != 0
-                || reportedUncollectedTotal != 0
-                || releasedUncollectedTotal != 0
+                || withheldCredit != 0
                 || estimateBound != 0
                 || freezeTotals.length > 0
                 || demand != 0;
@@ -179,7 +177,7 @@ final class Loan {
             output.writeBoolean(isFenced);
             output.writeLong(provisional);
             output.writeLong(demand);
-            Snapshots.writeLongs(output, reportedUncollectedTotal, releasedUncollectedTotal, estimateBound);
+            Snapshots.writeLongs(output, withheldCredit, estimateBound);
             output.writeShort(freezeTotals.length);
             Snapshots.writeLongs(output, freezeTotals);
         }
@@ -204,8 +202,7 @@ final class Loan {
             loan.isFenced = input.readBoolean();
             loan.provisional = input.readLong();
             loan.demand = input.readLong();
-            loan.reportedUncollectedTotal = input.readLong();
-            loan.releasedUncollectedTotal = input.readLong();
+            loan.withheldCredit = input.readLong();
             loan.estimateBound = input.readLong();
             loan.freezeTotals = new long[input.readUnsignedShort()];
             Snapshots.readLongs(input, loan.freezeTotals);

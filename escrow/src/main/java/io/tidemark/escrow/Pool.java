@@ -32,11 +32,11 @@ public final class Pool {
     /** The amount that a withdrawal keeps from being granted. */
     long hold;
 
-    /** What is neither granted nor withdrawn until the shard and a gateway have the same fills. It causes no sweep. */
-    long withheld;
-
-    /** The part of {@link #withheld} for fills that a gateway cannot get, and for margin terms that it lacks. It counts as frozen. */
+    /** What margin terms that a gateway lacks, or an upgrade, have freed. It counts as frozen, but causes no deficit. */
     long blocked;
+
+    /** The most that the settled amount can fall when the gateways confirm their fills. Claims that need it wait. */
+    long unconfirmedCredit;
 
     /** The largest recent claim of all holders. It decays with each request. */
     long claimSize;
@@ -78,8 +78,20 @@ public final class Pool {
         return free;
     }
 
-    public long getWithheld() {
-        return withheld;
+    /** Returns the part of the close reserves that the settled amount includes. */
+    public long getWithheldCredit() {
+        long total = 0;
+        for (int index = 0; index < loans.size(); index++) {
+            total += loans.get(index).withheldCredit;
+        }
+        return total;
+    }
+
+    public long getWithheldCredit(int holder) {
+        return loans.stream()
+                .filter(loan -> loan.holder == holder)
+                .mapToLong(loan -> loan.withheldCredit)
+                .sum();
     }
 
     /** Returns the collected margin, or the weighted lots held. */
@@ -120,10 +132,10 @@ public final class Pool {
         return loan == null ? 0 : loan.outstanding;
     }
 
-    /** Returns the part of a swept loan that is frozen only because its gateway lacks fills, beyond their collected margin. */
-    public long getUnreleasedFreeze(int holder, int epoch) {
+    /** Returns a loan's outstanding amount plus its withheld credit. */
+    public long getCommitted(int holder, int epoch) {
         Loan loan = findLoan(holder, epoch);
-        return loan == null ? 0 : Math.max(0, loan.reportedUncollectedTotal - loan.releasedUncollectedTotal);
+        return loan == null ? 0 : loan.outstanding + loan.withheldCredit;
     }
 
     /** Returns by engine what the filled lots had frozen of a loan. Omitted engines have 0. */
@@ -156,36 +168,37 @@ public final class Pool {
         return requests.stream().anyMatch(WaitingRequest::isBlocked);
     }
 
+    /** Returns whether a request or a remembered denial depends on the bound of the available credit. */
+    public boolean hasClaimOrDenial() {
+        for (int index = 0; index < requests.size(); index++) {
+            if (requests.get(index).smallestClaim > 0) {
+                return true;
+            }
+        }
+        return denialCount > 0;
+    }
+
     /** Returns whether every holder has answered the latest {@link Lender#startRecall} or has been reclaimed. */
     public boolean isRecallComplete() {
         return loans.stream().allMatch(loan -> loan.awaitedNumber == 0);
     }
 
     public HoldStatus getHoldStatus() {
-        if (hold > capacityTarget - settledTarget) {
+        if (hold > capacityTarget - settledTarget + unconfirmedCredit + Math.max(0, getWithheldCredit())) {
             return HoldStatus.UNCOVERED;
         }
         if (!isRecallComplete()) {
             return HoldStatus.WAITING;
         }
-        if (free >= hold + withheld) {
+        if (free >= hold + blocked) {
             return HoldStatus.COVERED;
         }
         return hold > getAvailableBound() ? HoldStatus.UNCOVERED : HoldStatus.WAITING;
     }
 
-    /** Returns whether the pool lacks some of {@link #blocked}, and no reachable holder can return that. */
-    public boolean lacksBlockedAmount(long nowNs) {
-        long coveredAmount = free - getDeficit();
-        for (Loan loan : loans) {
-            coveredAmount += loan.isUnreachable(nowNs) ? 0 : loan.getRecoverable();
-        }
-        return coveredAmount < blocked;
-    }
-
     /** Returns an upper bound on the credit that is neither frozen nor owed, apart from returns in transit. */
     long getAvailableBound() {
-        long bound = free - getDeficit() - blocked;
+        long bound = free - getDeficit() - blocked + unconfirmedCredit;
         for (Loan loan : loans) {
             bound += loan.getRecoverable();
         }
@@ -252,7 +265,7 @@ public final class Pool {
 
     /** Is 0 during a deficit, because a deficit absorbs all free credit. */
     long getGrantable() {
-        return Math.max(0, free - hold - withheld);
+        return Math.max(0, free - hold - blocked);
     }
 
     @Nullable
@@ -272,16 +285,6 @@ public final class Pool {
         free = Math.subtractExact(free, amount);
         Invariant.check(free >= 0, "a pool lends only what is free", resource, free);
         followTargets();
-    }
-
-    /** Like {@link #lendCredit}, but what is not free comes out of the collected margin. Returns the amount that this covers. */
-    long lendSettled(Loan loan, long amount) {
-        long lentAmount = Math.min(amount, free + settled);
-        long settledAmount = Math.max(0, lentAmount - free);
-        settled -= settledAmount;
-        free += settledAmount;
-        lendCredit(loan, lentAmount);
-        return lentAmount;
     }
 
     void settleFill(Loan loan, long amount) {
@@ -349,8 +352,8 @@ public final class Pool {
         output.writeLong(capacityTarget);
         output.writeLong(settledTarget);
         output.writeLong(hold);
-        output.writeLong(withheld);
         output.writeLong(blocked);
+        output.writeLong(unconfirmedCredit);
         output.writeLong(claimSize);
         output.writeLong(lastReleaseTimeNs);
         output.writeLong(exhaustedUntilNs);
@@ -376,8 +379,8 @@ public final class Pool {
         pool.capacityTarget = input.readLong();
         pool.settledTarget = input.readLong();
         pool.hold = input.readLong();
-        pool.withheld = input.readLong();
         pool.blocked = input.readLong();
+        pool.unconfirmedCredit = input.readLong();
         pool.claimSize = input.readLong();
         pool.lastReleaseTimeNs = input.readLong();
         pool.exhaustedUntilNs = input.readLong();

@@ -77,7 +77,7 @@ final class Rebalancer {
         for (Loan loan : pool.loans) {
             if (loan.isFenced) {
                 loan.awaitedNumber = Long.MAX_VALUE;
-            } else if (loan.outstanding != 0 || loan.idleLimit > 0) {
+            } else if (loan.outstanding != 0 || loan.withheldCredit > 0 || loan.idleLimit > 0) {
                 long allowance = loan.isCutUnanswered() ? 0 : loan.allowance;
                 loan.awaitedNumber = loan.allocationNumber + 1;
                 holders.sendSweep(pool, loan);

@@ -39,7 +39,8 @@ final class ChangeReceiver {
     private final Corrector corrector;
     private final PositionLimits limits;
     private final Settlement settlement;
-    private final GatewayPositions gatewayPositions;
+    private final FundsMonitor monitor;
+    private final TermsCredits termsCredits;
     private final List<PendingChange> pendingChanges = new ArrayList<>();
 
     /** The limits that the messages since the last {@code ChangeEnd} have changed. */
@@ -53,8 +54,10 @@ final class ChangeReceiver {
             Corrector corrector,
             PositionLimits limits,
             Settlement settlement,
-            GatewayPositions gatewayPositions) {
-        this.gatewayPositions = gatewayPositions;
+            FundsMonitor monitor,
+            TermsCredits termsCredits) {
+        this.monitor = monitor;
+        this.termsCredits = termsCredits;
         this.shard = shard;
         this.marks = marks;
         this.commandedMarks = commandedMarks;
@@ -71,7 +74,8 @@ final class ChangeReceiver {
                 ReferenceData previousData = shard.getReferenceData();
                 List<ReferenceUpdate> updates = shard.settings.applyReferenceChange(buffer, offset);
                 if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
-                    gatewayPositions.onMarginTermsChange(
+                    monitor.onMarginTermsChange(previousData);
+                    termsCredits.onMarginTermsChange(
                             ExchangeSettings.decodeChangeNumber(buffer, offset), previousData);
                 }
                 if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {

@@ -187,6 +187,14 @@ final class Corrector {
         }
     }
 
+    /** Takes {@code sign} times the credit of the account's confirmed positions off the member's margin. */
+    void addConfirmedCredit(LedgerMember member, int account, int sign) {
+        member.margin.addProduct(-sign, members.getHedgeCredits().computeConfirmedCredit(member.valuation, account));
+        if (revaluation != null && revaluation.member == member) {
+            revaluation.addConfirmedCredit(account, sign);
+        }
+    }
+
     /** Returns whether the member's figures reflect {@code version} of the marks. If not, it is revalued next. */
     boolean requireVersion(LedgerMember member, long version) {
         if (member.valuation.version >= version) {

@@ -25,7 +25,7 @@ final class DenialDeferrals {
     private final Members members;
     private final Corrector corrector;
     private final FundsMonitor monitor;
-    private final GatewayPositions gatewayPositions;
+    private final TermsCredits termsCredits;
 
     /** By member, the arrival of its oldest {@code RevaluationRequest} that awaits the feeds. Later ones do not extend the wait. */
     private final Map<Integer, Long> requestTimesNs = new TreeMap<>();
@@ -36,13 +36,13 @@ final class DenialDeferrals {
             Members members,
             Corrector corrector,
             FundsMonitor monitor,
-            GatewayPositions gatewayPositions) {
+            TermsCredits termsCredits) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;
         this.corrector = corrector;
         this.monitor = monitor;
-        this.gatewayPositions = gatewayPositions;
+        this.termsCredits = termsCredits;
     }
 
     void onRevaluationRequest(int member) {
@@ -54,15 +54,15 @@ final class DenialDeferrals {
     void onClaim(LedgerMember member, int holder) {
         if (!corrector.requireCurrentTerms(member) || requestTimesNs.containsKey(member.index)) {
             shard.lender.deferDenials(shard.getFundsPool(member), anyHolder -> true);
-        } else if (gatewayPositions.hasNewerTerms(holder)) {
-            shard.lender.deferDenials(shard.getFundsPool(member), gatewayPositions::hasNewerTerms);
+        } else if (termsCredits.hasNewerTerms(holder)) {
+            shard.lender.deferDenials(shard.getFundsPool(member), termsCredits::hasNewerTerms);
         }
     }
 
     /** Ends the member's deferral, unless its figures or its feeds are still outdated. */
     void tryEndDeferral(LedgerMember member) {
         if (corrector.hasCurrentTerms(member) && !requestTimesNs.containsKey(member.index)) {
-            shard.lender.deferDenials(shard.getFundsPool(member), gatewayPositions::hasNewerTerms);
+            shard.lender.deferDenials(shard.getFundsPool(member), termsCredits::hasNewerTerms);
         }
     }
 

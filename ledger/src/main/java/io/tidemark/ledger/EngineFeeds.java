@@ -26,14 +26,11 @@ final class EngineFeeds {
     private final FeedMonitor feedMonitor;
     private final Members members;
     private final Corrector corrector;
-    private final FundsMonitor monitor;
     private final PositionLimits limits;
-    private final GatewayPositions gatewayPositions;
-    private final ReturnedLosses returnedLosses;
+    private final Confirmations confirmations;
     private final FeedOrder feedOrder;
     private final long[] fillCounts;
     private final long[] markCounts;
-    private final BitSet filledMembers = new BitSet();
 
     /** The products with trades that their marks do not reflect yet. */
     private final BitSet tradedProducts = new BitSet();
@@ -44,17 +41,15 @@ final class EngineFeeds {
             FeedMonitor feedMonitor,
             Members members,
             Corrector corrector,
-            FundsMonitor monitor,
-            PositionLimits limits) {
+            PositionLimits limits,
+            Confirmations confirmations) {
         this.shard = shard;
         this.marks = marks;
         this.feedMonitor = feedMonitor;
         this.members = members;
         this.corrector = corrector;
-        this.monitor = monitor;
         this.limits = limits;
-        gatewayPositions = new GatewayPositions(shard, members, monitor);
-        returnedLosses = new ReturnedLosses(shard, members);
+        this.confirmations = confirmations;
         feedOrder = new FeedOrder(shard, marks, feedMonitor, corrector);
         fillCounts = new long[shard.layout.engineCount()];
         markCounts = new long[shard.layout.engineCount()];
@@ -70,15 +65,12 @@ final class EngineFeeds {
         if (member != null) {
             Pool pool = shard.getFundsPool(member);
             int gateway = referenceData.getAccountGateway(fill.account());
-            shard.lender.settleFill(pool, gateway, fill.epoch(), fill.frozenAmount());
+            long freeze = fill.frozenAmount() + Math.max(0, fill.uncollectedFreeze());
+            // The gateway returns the uncollected freeze of a fill that release 0.4.0 or earlier has reported.
+            shard.lender.settleFill(
+                    pool, gateway, fill.epoch(), fill.actingVersion() >= 5 ? freeze : fill.frozenAmount());
             if (fill.actingVersion() >= 4) {
-                shard.lender.addFilledFreeze(
-                        pool,
-                        gateway,
-                        fill.epoch(),
-                        shard.layout.getIndexInRole(engineGroup),
-                        fill.frozenAmount(),
-                        fill.uncollectedFreeze());
+                shard.lender.addFilledFreeze(pool, gateway, fill.epoch(), engine, freeze);
             }
             shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);
@@ -86,28 +78,8 @@ final class EngineFeeds {
             if (range != null) {
                 member.unconfirmedGains.addOvertakenFill(member, fill, range, marks);
             }
-            gatewayPositions.onReport(fill);
-            returnedLosses.onReport(fill);
-            filledMembers.set(member.index);
+            confirmations.onFill(member, fill);
         }
-    }
-
-    ReturnedLosses getReturnedLosses() {
-        return returnedLosses;
-    }
-
-    GatewayPositions getGatewayPositions() {
-        return gatewayPositions;
-    }
-
-    /** Updates the figures and pools of the members with new fills. Must precede any use of those. */
-    void publishFills() {
-        members.recomputeFilledAccounts();
-        for (int index = filledMembers.nextSetBit(0); index >= 0; index = filledMembers.nextSetBit(index + 1)) {
-            monitor.onFiguresChanged(members.getMember(index));
-        }
-        filledMembers.clear();
-        gatewayPositions.updatePools();
     }
 
     /** Applies a {@code Mark}, which only an engine of release 0.1.0 sent to shards. */
@@ -176,8 +148,6 @@ final class EngineFeeds {
         Snapshots.writeBits(output, tradedProducts);
         feedMonitor.writeSnapshot(output);
         feedOrder.writeSnapshot(output);
-        gatewayPositions.writeSnapshot(output);
-        returnedLosses.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -186,7 +156,5 @@ final class EngineFeeds {
         Snapshots.readBits(input, tradedProducts);
         feedMonitor.readSnapshot(input);
         feedOrder.readSnapshot(input);
-        gatewayPositions.readSnapshot(input);
-        returnedLosses.readSnapshot(input);
     }
 }

@@ -32,6 +32,7 @@ final class ExpiredPositions {
     private final Shard shard;
     private final Members members;
     private final Corrector corrector;
+    private final Confirmations confirmations;
     private final UnsafeBuffer fillBuffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + FillReportEncoder.BLOCK_LENGTH]);
     private final FillReportEncoder fillEncoder = Messages.wrapEncoder(new FillReportEncoder(), fillBuffer, 0);
@@ -42,7 +43,8 @@ final class ExpiredPositions {
 
     private Consumer<FillReportDecoder> fillListener = fill -> {};
 
-    ExpiredPositions(Shard shard, Members members, Corrector corrector) {
+    ExpiredPositions(Shard shard, Members members, Corrector corrector, Confirmations confirmations) {
+        this.confirmations = confirmations;
         this.shard = shard;
         this.members = members;
         this.corrector = corrector;
@@ -74,8 +76,8 @@ final class ExpiredPositions {
                         applyClosingFills(member, account, contract, isLong, lots);
                         addLots(lotsByLimit, account, shard.getReferenceData().getContract(contract), isLong, lots);
                     }));
+            member.accounts.forEachInt(account -> confirmations.onExpiry(member, account));
         }
-        members.recomputeFilledAccounts();
         lotsByLimit.forEach(this::releaseLots);
     }
 

@@ -32,6 +32,9 @@ final class FundsMonitor {
     /** The members whose figures changed in this entry, and those in one of the two maps. */
     private final BitSet membersToReview = new BitSet();
 
+    /** The members whose requirement is computed in this entry, even if their pools have no deficit. */
+    private final BitSet marginCallCandidates = new BitSet();
+
     private final BitSet membersInMarginCall = new BitSet();
 
     /** By member, the version of the marks at which a margin call must be confirmed. */
@@ -56,10 +59,24 @@ final class FundsMonitor {
         exposures = new ReportedExposures(shard);
     }
 
-    /** Must follow every change of the member's cash, profit or requirement. */
+    /** Must follow every change of the member's cash or valuation. */
     void onFiguresChanged(LedgerMember member) {
-        shard.lender.setTargets(shard.getFundsPool(member), member.getTargetEquity(), member.getRequirement());
+        onMarginChanged(member);
+        requireMarginCallReview(member);
+    }
+
+    /** Must follow the member's fills and confirmations. Funded ones start no margin call without a deficit. */
+    void onMarginChanged(LedgerMember member) {
+        shard.lender.setTargets(shard.getFundsPool(member), member.getTargetEquity(), Math.max(0, sumMargin(member)));
         updateHold(member);
+        membersToReview.set(member.index);
+    }
+
+    void requireMarginCallReview(LedgerMember member) {
+        marginCallCandidates.set(member.index);
+    }
+
+    void onClaim(LedgerMember member) {
         membersToReview.set(member.index);
     }
 
@@ -81,6 +98,7 @@ final class FundsMonitor {
     void setWithdrawalHold(LedgerMember member, long amount) {
         member.withdrawalHold = amount;
         updateHold(member);
+        updateUnconfirmedCredit(member);
     }
 
     void onExposureReport(int gateway, ExposureReportDecoder report) {
@@ -137,17 +155,19 @@ final class FundsMonitor {
                 .forEach(group -> shard.writer.send(group, shard.writer.begin(new MarkPublicationRequestEncoder())));
     }
 
-    void reviewMembers(GatewayPositions gatewayPositions) {
+    void reviewMembers(TermsCredits termsCredits) {
         for (int index = membersToReview.nextSetBit(0); index >= 0; index = membersToReview.nextSetBit(index + 1)) {
             LedgerMember member = members.getMember(index);
             reviewMarginCall(member);
-            reviewShortfall(member, gatewayPositions);
+            reviewShortfall(member, termsCredits);
+            updateUnconfirmedCredit(member);
             membersToReview.set(index, unconfirmedMarginCalls.containsKey(index) || shortfalls.containsKey(index));
         }
     }
 
     /** Must follow the entry's last change of a member's figures. */
     void endEntry() {
+        marginCallCandidates.clear();
         staleExposure = null;
     }
 
@@ -241,7 +261,11 @@ final class FundsMonitor {
 
     /** A fill looks like a loss at marks that are older than it, so a margin call starts only at the latest marks. */
     private void reviewMarginCall(LedgerMember member) {
-        boolean isInMarginCall = member.getMarginCall() > 0;
+        boolean isCandidate = marginCallCandidates.get(member.index)
+                || membersInMarginCall.get(member.index)
+                || unconfirmedMarginCalls.containsKey(member.index)
+                || exceedsEquity(member);
+        boolean isInMarginCall = isCandidate && member.getMarginCall() > 0;
         if (isInMarginCall && !membersInMarginCall.get(member.index)) {
             long version = unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion());
             if (!corrector.requireVersion(member, version)) {
@@ -262,13 +286,32 @@ final class FundsMonitor {
         }
     }
 
-    private void reviewShortfall(LedgerMember member, GatewayPositions gatewayPositions) {
+    private void reviewShortfall(LedgerMember member, TermsCredits termsCredits) {
         Pool pool = shard.getFundsPool(member);
-        long outstanding = pool.getCapacity() - pool.getFree() - pool.getSettled();
-        if (outstanding > 0 && member.getRequirement() + outstanding > member.getMarkedEquity()) {
-            getOrAddShortfall(member).reviewExcess(marks, corrector, this, gatewayPositions);
+        if (exceedsEquity(member) && pool.getOutstanding() + pool.getWithheldCredit() > 0) {
+            long minMargin = member.getMargin() - members.getHedgeCredits().computeUnconfirmedCredit(member);
+            getOrAddShortfall(member).reviewExcess(minMargin, marks, corrector, this, termsCredits);
         } else {
             shortfalls.remove(member.index);
+        }
+    }
+
+    /** Returns what the shard collects, which is negative while a confirmation of a new hedge has overtaken its fills. */
+    private long sumMargin(LedgerMember member) {
+        return WideSum.clampResult(member.getMargin() + shard.getFundsPool(member).getWithheldCredit());
+    }
+
+    private boolean exceedsEquity(LedgerMember member) {
+        Pool pool = shard.getFundsPool(member);
+        return sumMargin(member) + pool.getCapacity() - pool.getFree() - pool.getSettled() > member.getMarkedEquity();
+    }
+
+    /** The amount takes a pass over portfolios, so it is updated only while a claim, a denial or a withdrawal depends on it. */
+    private void updateUnconfirmedCredit(LedgerMember member) {
+        Pool pool = shard.getFundsPool(member);
+        if (member.withdrawalHold > 0 || pool.hasClaimOrDenial()) {
+            long cents = members.getHedgeCredits().computeUnconfirmedCredit(member) - Math.min(0, sumMargin(member));
+            shard.lender.setUnconfirmedCredit(pool, cents);
         }
     }
 

@@ -48,9 +48,12 @@ final class GatewayTerms {
     private final int[] spreadCounts;
     private final Terms[] terms;
 
+    private int minSpreadCount;
+
     GatewayTerms(int gatewayCount, int spreadCount) {
         spreadCounts = new int[gatewayCount];
         Arrays.fill(spreadCounts, spreadCount);
+        minSpreadCount = spreadCount;
         earlyChangeNumbers = new long[gatewayCount];
         Arrays.fill(earlyChangeNumbers, NO_CHANGE);
         earlyAckTimesNs = new long[gatewayCount];
@@ -72,8 +75,9 @@ final class GatewayTerms {
         return lateGateways.get(gateway) && nowNs - lastChangeTimeNs < MAX_CHANGE_DELAY_NS;
     }
 
-    boolean hasDifferentTerms(Valuation valuation) {
-        return Arrays.stream(terms).anyMatch(gatewayTerms -> gatewayTerms.differsFrom(valuation));
+    /** Returns false if every gateway has the spreads of {@code current}, and no higher margins. It takes constant time. */
+    boolean mayDiffer(ReferenceData current) {
+        return !reductions.isEmpty() || minSpreadCount < current.getSpreads().size();
     }
 
     /** Records the values of {@code previous} that change {@code changeNumber} has lowered in {@code current}. */
@@ -128,6 +132,7 @@ final class GatewayTerms {
     /** Returns whether the terms of {@code gateway} have changed. */
     boolean raiseSpreadCount(int gateway, int spreadCount) {
         spreadCounts[gateway] = Math.max(spreadCounts[gateway], spreadCount);
+        minSpreadCount = Arrays.stream(spreadCounts).min().orElseThrow();
         return updateTerms(gateway);
     }
 
@@ -155,6 +160,7 @@ final class GatewayTerms {
         for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
             spreadCounts[gateway] = input.readInt();
         }
+        minSpreadCount = Arrays.stream(spreadCounts).min().orElseThrow();
         lastChangeNumber = input.readLong();
         lastChangeTimeNs = input.readLong();
         Snapshots.readBits(input, lateGateways);

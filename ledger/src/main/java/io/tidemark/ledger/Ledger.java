@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
@@ -95,7 +96,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final CreditRequestDecoder creditRequestDecoder = new CreditRequestDecoder();
-    private final FillAckDecoder fillAckDecoder = new FillAckDecoder();
+    private final PositionConfirmationDecoder confirmationDecoder = new PositionConfirmationDecoder();
     private final FeedProgressDecoder progressDecoder = new FeedProgressDecoder();
     private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
 
@@ -109,6 +110,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FeedMonitor feedMonitor;
     private final FundsMonitor monitor;
     private final PositionLimits limits;
+    private final TermsCredits termsCredits;
+    private final Confirmations confirmations;
+    private final CarriedLosses carriedLosses;
     private final EngineFeeds feeds;
     private final DenialDeferrals deferrals;
     private final ChangeLog changeLog;
@@ -139,10 +143,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         feedMonitor = new FeedMonitor(shard);
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);
-        feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, monitor, limits);
-        deferrals = new DenialDeferrals(shard, marks, members, corrector, monitor, feeds.getGatewayPositions());
+        termsCredits = new TermsCredits(shard, members);
+        confirmations = new Confirmations(shard, members, corrector, monitor, termsCredits);
+        carriedLosses = new CarriedLosses(shard, members, monitor.exposures);
+        feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, limits, confirmations);
+        deferrals = new DenialDeferrals(shard, marks, members, corrector, monitor, termsCredits);
         changeLog = new ChangeLog(shard);
-        settlement = new Settlement(shard, marks, members, corrector, monitor);
+        settlement = new Settlement(shard, marks, members, corrector, monitor, confirmations);
         deficits = new Deficits(shard, members, settlement);
         transfers = new Transfers(shard, marks, members, corrector, monitor, deficits, changeLog, listener);
         recorder = new ArchiveRecorder(shard, members, settlement);
@@ -151,7 +158,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         commandedMarks = new CommandedMarks(shard, marks, settlement::getTradingDay);
         review = new SettlementReview(shard, commandedMarks, members, settlement);
         receiver = new ChangeReceiver(
-                shard, marks, commandedMarks, members, corrector, limits, settlement, feeds.getGatewayPositions());
+                shard, marks, commandedMarks, members, corrector, limits, settlement, monitor, termsCredits);
         authority = new ChangeAuthority(
                 shard,
                 new CommandPlanner(shard.layout, shard.settings, commandedMarks, settlement::getTradingDay),
@@ -187,7 +194,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     /** Applies a {@code LoggedTransfer}, a {@code LoggedCommand} or a part of one, as {@code AdminCodec} encodes them, or a checkpoint. */
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
-        feeds.publishFills();
+        publishFills();
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case LoggedTransferDecoder.TEMPLATE_ID ->
@@ -218,10 +225,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                     LeadTradeDecoder.TEMPLATE_ID,
                     OpenInterestDecoder.TEMPLATE_ID,
                     OpenInterestLevelDecoder.TEMPLATE_ID -> feeds.onTrade(buffer, offset);
-            case FillAckDecoder.TEMPLATE_ID ->
-                feeds.getGatewayPositions().onAck(Messages.wrapDecoder(fillAckDecoder, buffer, offset));
-            case LossReturnDecoder.TEMPLATE_ID ->
-                feeds.getReturnedLosses().onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
+            case PositionConfirmationDecoder.TEMPLATE_ID ->
+                confirmations.onConfirmation(sourceGroup, Messages.wrapDecoder(confirmationDecoder, buffer, offset));
             case FeedProgressDecoder.TEMPLATE_ID ->
                 feeds.onProgress(sourceGroup, Messages.wrapDecoder(progressDecoder, buffer, offset));
             case CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID -> {
@@ -251,7 +256,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
 
     /** Unlike the frequent messages, these may read a requirement. */
     private void onRareMessage(int sourceGroup, DirectBuffer buffer, int offset) {
-        feeds.publishFills();
+        publishFills();
         switch (Messages.getTemplateId(buffer, offset)) {
             case MarkAnchorDecoder.TEMPLATE_ID -> {
                 if (shard.layout.getRole(sourceGroup) == Role.ENGINE) {
@@ -304,20 +309,23 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 shard.outbox.send(group, buffer, offset, Messages.HEADER_LENGTH + cancel.encodedLength());
             }
             case SpreadCountDecoder.TEMPLATE_ID ->
-                feeds.getGatewayPositions()
+                termsCredits
                         .onSpreadCount(
                                 sourceGroup,
                                 Messages.wrapDecoder(new SpreadCountDecoder(), buffer, offset)
                                         .spreadCount());
             case MarginTermsAckDecoder.TEMPLATE_ID ->
-                feeds.getGatewayPositions()
+                termsCredits
                         .onMarginTermsAck(
                                 sourceGroup,
                                 Messages.wrapDecoder(new MarginTermsAckDecoder(), buffer, offset)
                                         .changeNumber());
-            case EngineStatusDecoder.TEMPLATE_ID ->
-                feeds.getGatewayPositions()
-                        .onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));
+            // Only a gateway of release 0.4.0 sent the next three.
+            case FillAckDecoder.TEMPLATE_ID ->
+                confirmations.onFillAck(Messages.wrapDecoder(new FillAckDecoder(), buffer, offset).account());
+            case LossReturnDecoder.TEMPLATE_ID ->
+                carriedLosses.onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
+            case EngineStatusDecoder.TEMPLATE_ID -> {}
             case RevaluationRequestDecoder.TEMPLATE_ID ->
                 deferrals.onRevaluationRequest(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)
                         .member());
@@ -351,9 +359,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     /** Losses and margin are recorded before withdrawals are decided, and both before anything is granted. */
     @Override
     public void endEntry() {
-        feeds.publishFills();
+        publishFills();
         leases.endEntry();
-        feeds.getGatewayPositions().releaseReclaimedEpochs();
+        confirmations.confirmReclaimedEpochs();
         corrector.runSlice(this::onRevalued);
         int tradingDay = getTradingDay();
         settlement.settleIfReady();
@@ -361,30 +369,39 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             monitor.onDaySettled();
             stepPermits.forgetStepLosses(member -> members.getMember(member).getMarginCall() > 0);
         }
+        publishFills();
         deficits.publishChanges();
         recorder.followSettlement();
         monitor.reviewFeeds();
         transfers.advanceWithdrawals();
-        monitor.reviewMembers(feeds.getGatewayPositions());
+        monitor.reviewMembers(termsCredits);
         shard.lender.endEntry();
         deferrals.reviewFeeds();
-        feeds.getGatewayPositions().reviewSuspensions();
         corrector.sendNotice();
         receiver.completeChanges();
         authority.advanceRollouts();
         monitor.endEntry();
     }
 
+    /** Updates the pools of the members with new fills or confirmations. Must precede any use of those. */
+    private void publishFills() {
+        members.drainChangedMembers(monitor::onMarginChanged);
+        termsCredits.updateChangedAccounts();
+        carriedLosses.releaseReportedLosses();
+    }
+
     private void onRevalued(LedgerMember member) {
         monitor.onFiguresChanged(member);
-        feeds.getGatewayPositions().onRevalued(member);
+        termsCredits.onRevalued(member);
         deferrals.tryEndDeferral(member);
     }
 
     /** A claim may need the margin that a change frees, so it is not denied until the member's figures have that change. */
     private void onCreditRequest(int holder, CreditRequestDecoder request) {
         if (request.smallestClaim() > 0 && ResourceIds.isFunds(request.resource())) {
-            deferrals.onClaim(members.getMember(ResourceIds.getOwner(request.resource())), holder);
+            LedgerMember member = members.getMember(ResourceIds.getOwner(request.resource()));
+            deferrals.onClaim(member, holder);
+            monitor.onClaim(member);
         }
     }
 
@@ -393,7 +410,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         long timerNs = Math.min(
                 Math.min(leases.getNextDeadlineNs(), authority.getNextDeadlineNs()),
                 Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
-        timerNs = Math.min(timerNs, feeds.getGatewayPositions().getNextDeadlineNs());
         timerNs = Math.min(timerNs, deferrals.getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
@@ -410,6 +426,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         stepPermits.writeSnapshot(output);
         monitor.writeSnapshot(output);
         feeds.writeSnapshot(output);
+        confirmations.writeSnapshot(output);
+        termsCredits.writeSnapshot(output);
+        carriedLosses.writeSnapshot(output);
         deferrals.writeSnapshot(output);
         changeLog.writeSnapshot(output);
         transfers.writeSnapshot(output);
@@ -435,6 +454,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         stepPermits.readSnapshot(input);
         monitor.readSnapshot(input);
         feeds.readSnapshot(input);
+        confirmations.readSnapshot(input);
+        termsCredits.readSnapshot(input);
+        carriedLosses.readSnapshot(input);
         deferrals.readSnapshot(input);
         changeLog.readSnapshot(input);
         transfers.readSnapshot(input);

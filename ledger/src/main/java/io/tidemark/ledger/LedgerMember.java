@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import java.util.ArrayList;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
 import java.io.DataInput;
@@ -19,7 +20,13 @@ final class LedgerMember {
     /** Since the last settlement, in units of 10<sup>-4</sup>. */
     final WideSum profit = new WideSum();
 
-    final WideSum requirement = new WideSum();
+    /** The gross margin of the reported positions, less the hedge credit of the confirmed ones. */
+    final WideSum margin = new WideSum();
+
+    /** A cache of {@link HedgeCredits#listUnconfirmedAccounts}, which may also have confirmed accounts. */
+    final ArrayList<AccountCredit> unconfirmedAccounts = new ArrayList<>();
+
+    private final HedgeCredits hedgeCredits;
     final UnconfirmedGains unconfirmedGains = new UnconfirmedGains();
     Valuation valuation;
 
@@ -44,7 +51,8 @@ final class LedgerMember {
     long withdrawals;
     long fillCount;
 
-    LedgerMember(int index, long openingCash, Valuation valuation) {
+    LedgerMember(int index, long openingCash, Valuation valuation, HedgeCredits hedgeCredits) {
+        this.hedgeCredits = hedgeCredits;
         this.index = index;
         this.openingCash = openingCash;
         this.valuation = valuation;
@@ -54,8 +62,13 @@ final class LedgerMember {
         return openingCash + deposits - withdrawals;
     }
 
+    long getMargin() {
+        return margin.divideRoundingDown(1);
+    }
+
+    /** Takes time linear in the portfolios with unconfirmed fills that have changed since the previous call. */
     long getRequirement() {
-        return requirement.divideRoundingDown(1);
+        return hedgeCredits.computeRequirement(this);
     }
 
     long getMarkedEquity() {
@@ -86,7 +99,7 @@ final class LedgerMember {
         output.writeLong(settlementGains);
         output.writeLong(exposedCredit);
         profit.writeSnapshot(output);
-        requirement.writeSnapshot(output);
+        margin.writeSnapshot(output);
         output.writeLong(openingCash);
         output.writeLong(deposits);
         output.writeLong(withdrawals);
@@ -102,7 +115,7 @@ final class LedgerMember {
         settlementGains = input.readLong();
         exposedCredit = input.readLong();
         profit.readSnapshot(input);
-        requirement.readSnapshot(input);
+        margin.readSnapshot(input);
         openingCash = input.readLong();
         deposits = input.readLong();
         withdrawals = input.readLong();

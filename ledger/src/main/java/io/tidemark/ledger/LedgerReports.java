@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import java.util.ArrayList;
 import io.tidemark.escrow.Pool;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.Account;
@@ -136,25 +137,35 @@ final class LedgerReports {
         return metrics;
     }
 
+    /** Shows the requirement as collected, whether or not its fills are confirmed, and the withheld credit as part of the loans. */
     private LedgerFunds describeFunds(LedgerMember member) {
         Pool pool = peekPool(member);
-        List<LedgerFunds.Loan> loans = listHolders()
-                .mapToObj(holder -> new LedgerFunds.Loan(
-                        holder, pool.getOutstanding(holder), leases.computeAmountInDoubt(pool, holder)))
-                .filter(loan -> loan.outstanding() != 0)
-                .toList();
+        long centsAtLedger = pool.getFree() + pool.getSettled();
+        List<LedgerFunds.Loan> loans = new ArrayList<>();
+        for (int holder : listHolders().toArray()) {
+            long withheldCredit = Math.max(0, Math.min(pool.getWithheldCredit(holder), centsAtLedger));
+            centsAtLedger -= withheldCredit;
+            long outstanding = pool.getOutstanding(holder) + withheldCredit;
+            long inDoubt = leases.computeAmountInDoubt(pool, holder);
+            if (outstanding != 0) {
+                boolean isAllInDoubt = inDoubt > 0 && inDoubt == pool.getOutstanding(holder);
+                loans.add(new LedgerFunds.Loan(holder, outstanding, isAllInDoubt ? outstanding : inDoubt));
+            }
+        }
+        long requirement = member.getRequirement();
+        long collected = Math.min(requirement, centsAtLedger);
         return new LedgerFunds(
                 shard.getReferenceData().getMember(member.index).name(),
                 member.index,
                 member.getCash(),
                 member.getMarkedEquity(),
                 pool.getCapacity(),
-                pool.getSettled(),
-                member.getRequirement(),
+                collected,
+                requirement,
                 member.getMarginCall(),
                 pool.getPendingCapacity(),
-                pool.getPendingSettled(),
-                pool.getFree(),
+                requirement - collected,
+                centsAtLedger - collected,
                 loans,
                 deficits.computeWithdrawableEquity(member));
     }

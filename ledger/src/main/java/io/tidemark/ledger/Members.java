@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import java.util.function.Consumer;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -25,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The members that a shard owns, and their positions. */
 final class Members {
-    private static final long NO_VERSION = -1;
-
     private final Shard shard;
     private final Marks marks;
     private final List<LedgerMember> members = new ArrayList<>();
@@ -36,15 +35,10 @@ final class Members {
     /** The sums over each member's accounts, stored under the member's index. */
     private PositionStore memberPositions = new PositionStore();
 
-    /** By account, a cache of its last computed requirement and of the version of the valuation that it used. */
-    private final LongArrayList requirements = new LongArrayList();
+    private final HedgeCredits hedgeCredits = new HedgeCredits(this::getAccountPositions);
 
-    private final LongArrayList requirementVersions = new LongArrayList();
-
-    /** The accounts with fills that their member's requirement does not reflect yet. Empty between entries. */
-    private final IntArrayList filledAccounts = new IntArrayList();
-
-    private final BitSet isFilled = new BitSet();
+    /** The members whose pools do not reflect their latest fills and confirmations yet. Empty between entries. */
+    private final BitSet changedMembers = new BitSet();
 
     private int knownMemberCount;
     private int knownAccountCount;
@@ -66,14 +60,12 @@ final class Members {
         for (; knownMemberCount < referenceData.getMemberCount(); knownMemberCount++) {
             if (shard.isOwnerOf(knownMemberCount)) {
                 long equity = referenceData.getMember(knownMemberCount).equityCents();
-                LedgerMember member = new LedgerMember(knownMemberCount, equity, marks.getValuation());
+                LedgerMember member = new LedgerMember(knownMemberCount, equity, marks.getValuation(), hedgeCredits);
                 members.add(member);
                 membersByIndex.put(member.index, member);
             }
         }
         for (; knownAccountCount < referenceData.getAccountCount(); knownAccountCount++) {
-            requirements.addLong(0);
-            requirementVersions.addLong(NO_VERSION);
             LedgerMember member = findMember(referenceData.getAccountMember(knownAccountCount));
             if (member != null) {
                 member.accounts.addInt(knownAccountCount);
@@ -121,6 +113,10 @@ final class Members {
         return Objects.requireNonNull(findMember(index));
     }
 
+    LedgerMember getAccountMember(int account) {
+        return getMember(shard.getReferenceData().getAccountMember(account));
+    }
+
     /** Returns the members in index order. */
     List<LedgerMember> listMembers() {
         return Collections.unmodifiableList(members);
@@ -134,19 +130,19 @@ final class Members {
         return memberPositions;
     }
 
-    /** Updates the positions and the member's profit. Its requirement follows in {@link #recomputeFilledAccounts}. */
+    HedgeCredits getHedgeCredits() {
+        return hedgeCredits;
+    }
+
+    /** Updates the positions, and the member's profit and margin. */
     void applyFill(LedgerMember member, FillReportDecoder fill) {
         int account = fill.account();
         int contract = fill.contract();
         boolean isLong = isLongSide(fill);
         long lots = getPositionChange(fill);
-        if (!isFilled.get(account)) {
-            isFilled.set(account);
-            filledAccounts.addInt(account);
-            if (requirementVersions.getLong(account) != member.valuation.version) {
-                cacheRequirement(member, account);
-            }
-        }
+        member.margin.addProduct(lots, member.valuation.getLotMargin(contract));
+        hedgeCredits.onPositionsChanged(member, account);
+        markChanged(member);
         long lotValue = shard.getReferenceData().computeLotValue(contract, fill.price());
         if (marks.hasLargeChange(marks.getProduct(contract), member.valuation.version)) {
             member.unconfirmedGains.applyPendingMarks(member, fill, isLong ? lots : -lots, memberPositions, marks);
@@ -167,28 +163,16 @@ final class Members {
         member.fillCount++;
     }
 
-    /**
-     * Brings the members' requirements up to date with their fills. A market maker's account takes microseconds to compute,
-     * so this is done once for all fills of an entry (journal/scale-out.md).
-     */
-    void recomputeFilledAccounts() {
-        for (int i = 0; i < filledAccounts.size(); i++) {
-            int account = filledAccounts.getInt(i);
-            LedgerMember member = getMember(shard.getReferenceData().getAccountMember(account));
-            member.requirement.addProduct(-1, requirements.getLong(account));
-            cacheRequirement(member, account);
-            member.requirement.addProduct(1, requirements.getLong(account));
-        }
-        filledAccounts.clear();
-        isFilled.clear();
+    void markChanged(LedgerMember member) {
+        changedMembers.set(member.index);
     }
 
-    /** Returns the requirement of one of the member's accounts. It must follow {@link #recomputeFilledAccounts}. */
-    long getAccountRequirement(LedgerMember member, int account) {
-        if (requirementVersions.getLong(account) != member.valuation.version) {
-            cacheRequirement(member, account);
+    /** Passes each member with new fills or confirmations to {@code listener}, once. */
+    void drainChangedMembers(Consumer<LedgerMember> listener) {
+        for (int index = changedMembers.nextSetBit(0); index >= 0; index = changedMembers.nextSetBit(index + 1)) {
+            listener.accept(getMember(index));
         }
-        return requirements.getLong(account);
+        changedMembers.clear();
     }
 
     /** Adds to {@code sum} what the member's positions gain when the marks move from {@code from} to {@code to}. */
@@ -215,9 +199,10 @@ final class Members {
         member.unconfirmedGains.applyValuation(member, target, memberPositions, marks);
     }
 
-    /** Returns whether {@code target} has a new spread, or changes the lot margin of a contract that the member holds. */
-    boolean isRequirementAffected(LedgerMember member, Valuation target) {
-        if (target.spreadCount != member.valuation.spreadCount) {
+    /** Returns false if the member's margin is the same at {@code target}. Confirmed lots may be in contracts that it no longer holds. */
+    boolean isMarginAffected(LedgerMember member, Valuation target) {
+        if (target.spreadCount != member.valuation.spreadCount
+                || !hedgeCredits.listUnconfirmedAccounts(member).isEmpty()) {
             return !member.accounts.isEmpty();
         }
         for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
@@ -256,13 +241,9 @@ final class Members {
         }
     }
 
-    private void cacheRequirement(LedgerMember member, int account) {
-        requirements.setLong(account, member.valuation.computeRequirement(accountPositions, account));
-        requirementVersions.setLong(account, member.valuation.version);
-    }
-
     private void addCarriedPositions(LedgerMember member, int account) {
-        member.requirement.addProduct(1, member.valuation.computeRequirement(accountPositions, account));
+        hedgeCredits.copyReportedPositions(account);
+        hedgeCredits.addMargin(member.valuation, account, /* sign= */ 1, member.margin);
         for (int entry = 0; entry < accountPositions.getEntryCount(account); entry++) {
             int contract = accountPositions.getEntryContract(account, entry);
             memberPositions.addLots(

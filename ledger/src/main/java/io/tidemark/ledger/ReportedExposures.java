@@ -63,6 +63,10 @@ final class ReportedExposures {
         lastTradeIds[engine] = tradeId;
     }
 
+    long getLastTradeId(int engine) {
+        return lastTradeIds[engine];
+    }
+
     /** Starts a probe interval. A report expires if it lacks a stale engine, or if the last interval's query is still outstanding. */
     void sendQueries(BitSet staleEngines) {
         ByteBuffer tradeIds = ByteBuffer.allocate(lastTradeIds.length * Long.BYTES);

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.agrona.collections.MutableLong;
 
 /**
- * Moves one member to a newer {@link Valuation}, possibly over several log entries. The new requirement is summed on the
+ * Moves one member to a newer {@link Valuation}, possibly over several log entries. The new margin is summed on the
  * side and published together with the new profit, so the member's figures never mix two sets of marks.
  */
 final class Revaluation {
@@ -20,7 +20,7 @@ final class Revaluation {
     private final Members members;
 
     /** Of the first {@link #summedAccountCount} accounts, at {@link #target}. */
-    private final WideSum requirement = new WideSum();
+    private final WideSum margin = new WideSum();
 
     private int summedAccountCount;
 
@@ -35,8 +35,8 @@ final class Revaluation {
         long cost = 1;
         if (summedAccountCount == 0) {
             cost += members.getMemberPositions().getEntryCount(member.index);
-            if (!members.isRequirementAffected(member, target)) {
-                requirement.copyFrom(member.requirement);
+            if (!members.isMarginAffected(member, target)) {
+                margin.copyFrom(member.margin);
                 summedAccountCount = member.accounts.size();
                 return cost;
             }
@@ -44,7 +44,7 @@ final class Revaluation {
         PositionStore positions = members.getAccountPositions();
         do {
             int account = member.accounts.getInt(summedAccountCount++);
-            requirement.addProduct(1, target.computeRequirement(positions, account));
+            members.getHedgeCredits().addMargin(target, account, /* sign= */ 1, margin);
             cost += 1 + positions.getEntryCount(account);
             accountCounter.increment();
         } while (cost < maxCost && !isSummed());
@@ -57,28 +57,33 @@ final class Revaluation {
 
     /** Applies a fill of the member, also to the partial sum if that already includes the account. */
     void applyFill(FillReportDecoder fill) {
-        PositionStore positions = members.getAccountPositions();
-        boolean isIncluded = fill.account() < member.accounts.getInt(summedAccountCount);
-        if (isIncluded) {
-            requirement.addProduct(-1, target.computeRequirement(positions, fill.account()));
-        }
         members.applyFill(member, fill);
-        if (isIncluded) {
-            requirement.addProduct(1, target.computeRequirement(positions, fill.account()));
+        if (isSummed(fill.account())) {
+            margin.addProduct(Members.getPositionChange(fill), target.getLotMargin(fill.contract()));
         }
+    }
+
+    void addConfirmedCredit(int account, int sign) {
+        if (isSummed(account)) {
+            margin.addProduct(-sign, members.getHedgeCredits().computeConfirmedCredit(target, account));
+        }
+    }
+
+    private boolean isSummed(int account) {
+        return account < member.accounts.getInt(summedAccountCount);
     }
 
     void publishFigures() {
         members.addGain(member, member.valuation, target, member.profit);
         members.updateUnconfirmedGains(member, target);
-        member.requirement.copyFrom(requirement);
+        member.margin.copyFrom(margin);
         member.valuation = target;
     }
 
     void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
         output.writeInt(member.index);
         target.writeSnapshot(output, writtenVersions);
-        requirement.writeSnapshot(output);
+        margin.writeSnapshot(output);
         output.writeInt(summedAccountCount);
     }
 
@@ -88,7 +93,7 @@ final class Revaluation {
         LedgerMember member = members.getMember(input.readInt());
         Revaluation revaluation =
                 new Revaluation(members, member, Valuation.readSnapshot(input, referenceData, readVersions));
-        revaluation.requirement.readSnapshot(input);
+        revaluation.margin.readSnapshot(input);
         revaluation.summedAccountCount = input.readInt();
         return revaluation;
     }

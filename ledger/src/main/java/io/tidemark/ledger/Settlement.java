@@ -49,13 +49,13 @@ final class Settlement {
     /** The version of the marks when the last engine closed, which has every contract at its settlement price. */
     private long closingVersion;
 
-    Settlement(Shard shard, Marks marks, Members members, Corrector corrector, FundsMonitor monitor) {
+    Settlement(Shard shard, Marks marks, Members members, Corrector corrector, FundsMonitor monitor, Confirmations confirmations) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;
         this.corrector = corrector;
         this.monitor = monitor;
-        expiredPositions = new ExpiredPositions(shard, members, corrector);
+        expiredPositions = new ExpiredPositions(shard, members, corrector, confirmations);
         fractions = new ProfitFractions(shard, members);
     }
 

@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A member whose requirement plus outstanding credit exceeds its marked equity. The deficit makes the pool sweep every
- * slice, after which a gateway's outstanding amount is what its orders freeze. If that is still too much, gateways are
+ * A member whose collected margin plus outstanding credit exceeds its marked equity. The deficit makes the pool sweep every
+ * slice, after which a gateway's outstanding amount and withheld credit are what its orders freeze. If that is still too much, gateways are
  * given caps on their frozen amount.
  */
 final class Shortfall {
@@ -51,33 +51,30 @@ final class Shortfall {
         Arrays.fill(caps, Long.MAX_VALUE);
     }
 
-    void reviewExcess(Marks marks, Corrector corrector, FundsMonitor monitor, GatewayPositions gatewayPositions) {
+    /** @param minMargin the member's margin, less what the confirmations of its reported fills can free */
+    void reviewExcess(long minMargin, Marks marks, Corrector corrector, FundsMonitor monitor, TermsCredits termsCredits) {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
-        long[] unreleased = new long[caps.length];
         long frozenTotal = 0;
-        long unreleasedTotal = 0;
         boolean isResponseDue = false;
         for (int gateway = 0; gateway < caps.length; gateway++) {
             int epoch = leases.getLiveEpoch(gateway);
             if (pool.isSwept(gateway, epoch)) {
-                frozen[gateway] = Math.min(caps[gateway], pool.getOutstanding(gateway, epoch));
+                frozen[gateway] = Math.min(caps[gateway], pool.getCommitted(gateway, epoch));
                 frozenTotal += frozen[gateway];
                 // The new terms may release a close reserve.
-                isResponseDue |= frozen[gateway] > 0 && gatewayPositions.hasOlderTerms(gateway);
-                unreleased[gateway] = Math.min(frozen[gateway], pool.getUnreleasedFreeze(gateway, epoch));
-                unreleasedTotal += unreleased[gateway];
+                isResponseDue |= frozen[gateway] > 0 && termsCredits.hasOlderTerms(gateway);
             } else {
                 // An unreachable gateway's credit may all be idle, so it proves no excess. Its fence cancels its
                 // orders.
                 isResponseDue |= shard.outbox.isResponsive(gateway);
             }
         }
-        long excess = member.getRequirement() + frozenTotal - member.getMarkedEquity();
+        long excess = minMargin + frozenTotal - member.getMarkedEquity();
         if (Math.min(frozenTotal, excess) <= 0) {
             resetConfirmation();
         } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
-            lowerCaps(frozen, unreleased, excess - unreleasedTotal - gatewayPositions.computeOverlap(member));
+            lowerCaps(frozen, excess);
             resetConfirmation();
         }
     }
@@ -121,7 +118,7 @@ final class Shortfall {
     private void requestReserveReleases() {
         Pool pool = shard.getFundsPool(member);
         int[] gateways = IntStream.range(0, caps.length)
-                .filter(gateway -> pool.getOutstanding(gateway, leases.getLiveEpoch(gateway)) > 0)
+                .filter(gateway -> pool.getCommitted(gateway, leases.getLiveEpoch(gateway)) > 0)
                 .toArray();
         for (int gateway : gateways) {
             if (gateways.length > 1 && shard.outbox.isResponsive(gateway)) {
@@ -140,10 +137,8 @@ final class Shortfall {
     /**
      * Takes {@code excess} from as few gateways as possible. Each partial cut is rounded up to a whole order, so only one
      * gateway gets one, and a gateway that is still cancelling is cut further before another is.
-     *
-     * @param unreleased the part of {@code frozen} that belongs to filled lots, which no cancel frees
      */
-    private void lowerCaps(long[] frozen, long[] unreleased, long excess) {
+    private void lowerCaps(long[] frozen, long excess) {
         Comparator<Integer> priority = Comparator.<Integer, Boolean>comparing(shard.outbox::isResponsive)
                 .thenComparing(gateway -> frozen[gateway] == caps[gateway])
                 .thenComparingLong(gateway -> frozen[gateway]);
@@ -152,11 +147,11 @@ final class Shortfall {
                 .boxed()
                 .sorted(priority.reversed())
                 .toList()) {
-            long cut = Math.min(remaining, frozen[gateway] - unreleased[gateway]);
+            long cut = Math.min(remaining, frozen[gateway]);
             if (cut > 0) {
                 remaining -= cut;
                 caps[gateway] = frozen[gateway] - cut;
-                sendCap(gateway, caps[gateway] - unreleased[gateway]);
+                sendCap(gateway, caps[gateway]);
                 shard.getCounter(LedgerCounter.SHORTFALL_REDUCTIONS_TOTAL).increment();
             }
         }

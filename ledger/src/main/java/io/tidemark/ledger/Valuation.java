@@ -63,12 +63,8 @@ final class Valuation {
         return calculator.getLotValue(contract);
     }
 
-    long computeRequirement(PositionStore positions, int account) {
-        return calculator.computeRequirement(positions, account);
-    }
-
-    long computeGrossMargin(PositionStore positions, int account) {
-        return calculator.computeGrossMargin(positions, account);
+    long computeHedgeCredit(PositionStore positions, int account) {
+        return calculator.computeOffsetMargin(positions, account);
     }
 
     /** Writes the version, and the contents unless {@code writtenVersions} shows that the snapshot has them. */

@@ -62,6 +62,26 @@ public final class PositionStore {
         }
     }
 
+    /** Replaces the lots of both sides without changing the cost. */
+    public void setLots(int account, int contract, long longLots, long shortLots) {
+        addLots(account, contract, /* longSide= */ true, longLots - getLots(account, contract, /* longSide= */ true));
+        addLots(account, contract, /* longSide= */ false, shortLots - getLots(account, contract, /* longSide= */ false));
+    }
+
+    /** Removes all lots of the account without changing the cost. */
+    public void clearLots(int account) {
+        if (getEntryCount(account) > 0) {
+            rows[account][ENTRY_COUNT] = 0;
+        }
+    }
+
+    /** Returns whether {@code account} has the same lots in {@code other}. */
+    public boolean hasEqualLots(PositionStore other, int account) {
+        int end = toOffset(getEntryCount(account));
+        int otherEnd = toOffset(other.getEntryCount(account));
+        return Arrays.equals(getRow(account), HEADER_LENGTH, end, other.getRow(account), HEADER_LENGTH, otherEnd);
+    }
+
     /** Replaces the lots and the cost of {@code account} by those of {@code sourceAccount} in {@code source}. */
     public void copyAccount(PositionStore source, int sourceAccount, int account) {
         int entryCount = source.getEntryCount(sourceAccount);
