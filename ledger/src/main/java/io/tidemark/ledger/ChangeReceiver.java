@@ -75,8 +75,7 @@ final class ChangeReceiver {
                 List<ReferenceUpdate> updates = shard.settings.applyReferenceChange(buffer, offset);
                 if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
                     monitor.onMarginTermsChange(previousData);
-                    termsCredits.onMarginTermsChange(
-                            ExchangeSettings.decodeChangeNumber(buffer, offset), previousData);
+                    termsCredits.onMarginTermsChange(ExchangeSettings.decodeChangeNumber(buffer, offset), previousData);
                 }
                 if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
                     corrector.onListing(settlement.getTradingDay() - 1);

@@ -298,7 +298,8 @@ final class FundsMonitor {
 
     /** Returns what the shard collects, which is negative while a confirmation of a new hedge has overtaken its fills. */
     private long sumMargin(LedgerMember member) {
-        return WideSum.clampResult(member.getMargin() + shard.getFundsPool(member).getWithheldCredit());
+        return WideSum.clampResult(
+                member.getMargin() + shard.getFundsPool(member).getWithheldCredit());
     }
 
     private boolean exceedsEquity(LedgerMember member) {

@@ -154,9 +154,7 @@ final class GatewayTerms {
         });
     }
 
-    /** A snapshot before version 4 has nothing to read, and each gateway gets {@code spreadCount}. */
-    void readSnapshot(DataInput input, int spreadCount) throws IOException {
-        Arrays.fill(spreadCounts, spreadCount);
+    void readSnapshot(DataInput input) throws IOException {
         for (int gateway = 0; gateway < spreadCounts.length; gateway++) {
             spreadCounts[gateway] = input.readInt();
         }

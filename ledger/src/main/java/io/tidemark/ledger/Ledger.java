@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
@@ -64,6 +63,7 @@ import io.tidemark.protocol.wire.OpenInterestDecoder;
 import io.tidemark.protocol.wire.OpenInterestLevelDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.PositionQueryDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
 import io.tidemark.protocol.wire.RelayRequestDecoder;
@@ -191,6 +191,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         settlement.fractions.onLeaderChange();
     }
 
+    @Override
+    public void onUpgrade(int sourceVersion) {
+        confirmations.onUpgrade();
+        termsCredits.onUpgrade();
+    }
+
     /** Applies a {@code LoggedTransfer}, a {@code LoggedCommand} or a part of one, as {@code AdminCodec} encodes them, or a checkpoint. */
     @Override
     public void onCommand(DirectBuffer buffer, int offset, int length) {
@@ -309,20 +315,19 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 shard.outbox.send(group, buffer, offset, Messages.HEADER_LENGTH + cancel.encodedLength());
             }
             case SpreadCountDecoder.TEMPLATE_ID ->
-                termsCredits
-                        .onSpreadCount(
-                                sourceGroup,
-                                Messages.wrapDecoder(new SpreadCountDecoder(), buffer, offset)
-                                        .spreadCount());
+                termsCredits.onSpreadCount(
+                        sourceGroup,
+                        Messages.wrapDecoder(new SpreadCountDecoder(), buffer, offset)
+                                .spreadCount());
             case MarginTermsAckDecoder.TEMPLATE_ID ->
-                termsCredits
-                        .onMarginTermsAck(
-                                sourceGroup,
-                                Messages.wrapDecoder(new MarginTermsAckDecoder(), buffer, offset)
-                                        .changeNumber());
+                termsCredits.onMarginTermsAck(
+                        sourceGroup,
+                        Messages.wrapDecoder(new MarginTermsAckDecoder(), buffer, offset)
+                                .changeNumber());
             // Only a gateway of release 0.4.0 sent the next three.
             case FillAckDecoder.TEMPLATE_ID ->
-                confirmations.onFillAck(Messages.wrapDecoder(new FillAckDecoder(), buffer, offset).account());
+                confirmations.onFillAck(Messages.wrapDecoder(new FillAckDecoder(), buffer, offset)
+                        .account());
             case LossReturnDecoder.TEMPLATE_ID ->
                 carriedLosses.onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
             case EngineStatusDecoder.TEMPLATE_ID -> {}

@@ -1,11 +1,11 @@
 package io.tidemark.ledger;
 
-import java.util.ArrayList;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.Set;
 import org.agrona.collections.IntArrayList;

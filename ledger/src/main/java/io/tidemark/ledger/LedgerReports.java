@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import java.util.ArrayList;
 import io.tidemark.escrow.Pool;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.Account;
@@ -17,6 +16,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.PartyType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;

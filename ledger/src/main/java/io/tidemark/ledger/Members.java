@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import java.util.function.Consumer;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -18,10 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** The members that a shard owns, and their positions. */

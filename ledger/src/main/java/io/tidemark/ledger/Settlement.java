@@ -49,7 +49,13 @@ final class Settlement {
     /** The version of the marks when the last engine closed, which has every contract at its settlement price. */
     private long closingVersion;
 
-    Settlement(Shard shard, Marks marks, Members members, Corrector corrector, FundsMonitor monitor, Confirmations confirmations) {
+    Settlement(
+            Shard shard,
+            Marks marks,
+            Members members,
+            Corrector corrector,
+            FundsMonitor monitor,
+            Confirmations confirmations) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;

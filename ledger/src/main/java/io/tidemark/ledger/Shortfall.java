@@ -52,7 +52,8 @@ final class Shortfall {
     }
 
     /** @param minMargin the member's margin, less what the confirmations of its reported fills can free */
-    void reviewExcess(long minMargin, Marks marks, Corrector corrector, FundsMonitor monitor, TermsCredits termsCredits) {
+    void reviewExcess(
+            long minMargin, Marks marks, Corrector corrector, FundsMonitor monitor, TermsCredits termsCredits) {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
         long frozenTotal = 0;

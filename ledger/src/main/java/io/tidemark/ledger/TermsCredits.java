@@ -30,6 +30,11 @@ final class TermsCredits {
                 shard.getReferenceData().getSpreads().size());
     }
 
+    /** Release 0.4.0 has blocked margin for unacknowledged fills too. */
+    void onUpgrade() {
+        changedAccounts.or(blockedAccounts);
+    }
+
     /** Takes effect with each member's next revaluation. */
     void onMarginTermsChange(long changeNumber, ReferenceData previousData) {
         gatewayTerms.addReductions(changeNumber, previousData, shard.getReferenceData(), shard.getNowNs());

@@ -65,7 +65,11 @@ public final class PositionStore {
     /** Replaces the lots of both sides without changing the cost. */
     public void setLots(int account, int contract, long longLots, long shortLots) {
         addLots(account, contract, /* longSide= */ true, longLots - getLots(account, contract, /* longSide= */ true));
-        addLots(account, contract, /* longSide= */ false, shortLots - getLots(account, contract, /* longSide= */ false));
+        addLots(
+                account,
+                contract,
+                /* longSide= */ false,
+                shortLots - getLots(account, contract, /* longSide= */ false));
     }
 
     /** Removes all lots of the account without changing the cost. */

@@ -82,8 +82,7 @@ final class ProductChange {
     }
 
     /** Adds a change of one side by {@code minLots} to {@code maxLots}, or removes it if {@code sign} is -1. */
-    void addChange(
-            boolean isLong, long minLots, long maxLots, long minMargin, long maxMargin, int weight, int sign) {
+    void addChange(boolean isLong, long minLots, long maxLots, long minMargin, long maxMargin, int weight, int sign) {
         SideChange side = isLong ? longChange : shortChange;
         side.minMargin += sign * minLots * (minLots < 0 ? maxMargin : minMargin);
         side.maxMargin += sign * maxLots * (maxLots < 0 ? minMargin : maxMargin);

@@ -127,7 +127,8 @@ class ReserveBoundsPropertyTest {
                 for (int month = random.nextInt(3); month >= 0; month--) {
                     int weight = drawElement(1, 1, 3, 10);
                     String lotMultiplier = String.valueOf(multiplier * weight);
-                    builder.addContract(name + "M" + month, name, 0, lotMultiplier, "1", "100", "50", "150", "0", weight);
+                    builder.addContract(
+                            name + "M" + month, name, 0, lotMultiplier, "1", "100", "50", "150", "0", weight);
                 }
                 for (int link = random.nextInt(3); link > 0 && product > 0; link--) {
                     builder.addSpread(
@@ -176,7 +177,8 @@ class ReserveBoundsPropertyTest {
             // All corners, and as many random points.
             for (int point = 0; point < 2 << staleCount; point++) {
                 for (int index = 0; index < staleCount; index++) {
-                    int price = point >> staleCount > 0 ? trial.random.nextInt(90, 111) : 90 + 20 * (point >> index & 1);
+                    int price =
+                            point >> staleCount > 0 ? trial.random.nextInt(90, 111) : 90 + 20 * (point >> index & 1);
                     trial.portfolio.setMark(trial.staleContracts.get(index), price * TICK);
                 }
                 assertThat(trial.ranges.getMaxCredit())

@@ -6,6 +6,7 @@ import io.tidemark.frozen.v040.ledger.command.CommandAssembler;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -17,14 +18,16 @@ public final class LedgerImporter {
     public static void writeSnapshot(Ledger ledger, DataOutput output) throws IOException {
         Set<Long> writtenVersions = new HashSet<>();
         output.writeByte(Snapshots.STATE_VERSION);
-        getField(ledger, "shard", Shard.class).writeSnapshot(output);
+        var closeSections = new CloseSections(ledger);
+        closeSections.writeShard(output);
         getField(ledger, "marks", Marks.class).writeSnapshot(output);
         getField(ledger, "members", Members.class).writeSnapshot(output, writtenVersions);
         getField(ledger, "corrector", Corrector.class).writeSnapshot(output, writtenVersions);
         getField(ledger, "leases", GrantedLeases.class).writeSnapshot(output);
         getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
         getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
-        getField(ledger, "feeds", EngineFeeds.class).writeSnapshot(output);
+        writeFeeds(getField(ledger, "feeds", EngineFeeds.class), output);
+        closeSections.writeCredits(output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
         getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
         getField(ledger, "transfers", Transfers.class).writeSnapshot(output);
@@ -36,5 +39,13 @@ public final class LedgerImporter {
         getField(ledger, "recorder", ArchiveRecorder.class).writeSnapshot(output);
         getField(ledger, "deficits", Deficits.class).writeSnapshot(output);
         getField(ledger, "commandedMarks", CommandedMarks.class).writeSnapshot(output);
+    }
+
+    private static void writeFeeds(EngineFeeds feeds, DataOutput output) throws IOException {
+        Snapshots.writeLongs(output, getField(feeds, "fillCounts", long[].class));
+        Snapshots.writeLongs(output, getField(feeds, "markCounts", long[].class));
+        Snapshots.writeBits(output, getField(feeds, "tradedProducts", BitSet.class));
+        getField(feeds, "feedMonitor", FeedMonitor.class).writeSnapshot(output);
+        getField(feeds, "feedOrder", FeedOrder.class).writeSnapshot(output);
     }
 }
