@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
@@ -91,13 +92,13 @@ final class Confirmations {
     }
 
     /** A gateway of release 0.4.0 knew other positions than the importer. It confirms them in its first entry. */
-    void onFillAck(int account) {
-        LedgerMember member = members.getAccountMember(account);
-        changePositions(member, credits.getOrAddCredit(account), () -> clearPositions(account));
+    void onFillAck(FillAckDecoder ack) {
+        startEpoch(members.getAccountMember(ack.account()), credits.getOrAddCredit(ack.account()), ack.epoch());
     }
 
     void onUpgrade() {
-        upgradedAccounts.forEachInt(this::onFillAck);
+        upgradedAccounts.forEachInt(account ->
+                changePositions(members.getAccountMember(account), credits.getOrAddCredit(account), () -> clearPositions(account)));
         upgradedAccounts.clear();
     }
 

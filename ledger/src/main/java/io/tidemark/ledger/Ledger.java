@@ -252,7 +252,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         }
     }
 
-    boolean isClosingDay() {
+    public boolean isClosingDay() {
         return settlement.getRequestedDay() > settlement.getTradingDay();
     }
 
@@ -326,8 +326,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                                 .changeNumber());
             // Only a gateway of release 0.4.0 sent the next three.
             case FillAckDecoder.TEMPLATE_ID ->
-                confirmations.onFillAck(Messages.wrapDecoder(new FillAckDecoder(), buffer, offset)
-                        .account());
+                confirmations.onFillAck(Messages.wrapDecoder(new FillAckDecoder(), buffer, offset));
             case LossReturnDecoder.TEMPLATE_ID ->
                 carriedLosses.onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
             case EngineStatusDecoder.TEMPLATE_ID -> {}
@@ -488,6 +487,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         return shard.lender.getFirstUnfencedEpoch(gateway);
     }
 
+    public int getFirstUnreclaimedEpoch(int gateway) {
+        return shard.lender.getFirstUnreclaimedEpoch(gateway);
+    }
+
     /** Returns the replicated part of the archive, for reads only. */
     public ArchiveState getArchive() {
         return recorder.getArchive();
@@ -515,6 +518,27 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     /** Returns the positions of the accounts whose members this shard owns, for reads only. */
     public PositionStore getPositions() {
         return members.getAccountPositions();
+    }
+
+    /** Returns the positions against which this shard grants hedge credit, for reads only. */
+    public PositionStore getConfirmedPositions() {
+        return members.getHedgeCredits().getConfirmedPositions();
+    }
+
+    /** Returns the latest gateway epoch of the account's fills and confirmations. */
+    public int getAccountEpoch(int account) {
+        AccountCredit credit = members.getHedgeCredits().findCredit(account);
+        return credit == null ? 0 : credit.epoch;
+    }
+
+    public long getWithheldCredit(int account) {
+        AccountCredit credit = members.getHedgeCredits().findCredit(account);
+        return credit == null ? 0 : credit.withheldCredit;
+    }
+
+    /** Returns the requirement of the reported positions of a member that this shard owns. */
+    public long getRequirement(int member) {
+        return members.getMember(member).getRequirement();
     }
 
     /** Returns the cash of a member that this shard owns. */

@@ -1,5 +1,6 @@
 package io.tidemark.audit.log;
 
+import java.util.function.ObjIntConsumer;
 import io.tidemark.ledger.WideSum;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
@@ -40,12 +41,19 @@ final class ExpectedFigures {
     }
 
     Long2LongCounterMap computeRequirements(PortfolioCalculator calculator) {
-        Int2ObjectHashMap<WideSum> requirements = new Int2ObjectHashMap<>();
+        return sumAccounts((sum, account) -> sum.addProduct(1, calculator.computeRequirement(positions.get(), account)));
+    }
+
+    Long2LongCounterMap computeCollectedMargins(PortfolioCalculator calculator, ExpectedCredits credits) {
+        return sumAccounts((sum, account) -> credits.addCollectedMargin(calculator, positions.get(), account, sum));
+    }
+
+    private Long2LongCounterMap sumAccounts(ObjIntConsumer<WideSum> adder) {
+        Int2ObjectHashMap<WideSum> sums = new Int2ObjectHashMap<>();
         for (int account = 0; account < referenceData.get().getAccountCount(); account++) {
-            getSum(requirements, referenceData.get().getAccountMember(account))
-                    .addProduct(1, calculator.computeRequirement(positions.get(), account));
+            adder.accept(getSum(sums, referenceData.get().getAccountMember(account)), account);
         }
-        return divideSums(requirements, 1);
+        return divideSums(sums, 1);
     }
 
     private void addPositionValues(PortfolioCalculator calculator, int sign) {

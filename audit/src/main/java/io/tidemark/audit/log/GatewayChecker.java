@@ -109,8 +109,9 @@ final class GatewayChecker extends GroupChecker {
             settledReferenceData = gateway.getReferenceData();
         }
         if (Messages.getTemplateId(buffer, offset) == OrderFilledDecoder.TEMPLATE_ID) {
-            currentSpentCents =
-                    Messages.wrapDecoder(fillDecoder, buffer, offset).frozenAmount();
+            Messages.wrapDecoder(fillDecoder, buffer, offset);
+            currentSpentCents = fillDecoder.frozenAmount()
+                    + (fillDecoder.actingVersion() >= 5 ? Math.max(0, fillDecoder.uncollectedFreeze()) : 0);
         }
         credit.balances.observeReceived(buffer, offset);
         currentOrder = credit.lots.observeMessage(group, buffer, offset);
@@ -244,7 +245,7 @@ final class GatewayChecker extends GroupChecker {
                     isFill ? currentSpentCents : 0,
                     currentOrder == null ? 0 : currentOrder.epoch);
         } else {
-            credit.applyClosingEvent(order, event);
+            credit.applyClosingEvent(order, event, isFill ? currentSpentCents : 0);
         }
     }
 

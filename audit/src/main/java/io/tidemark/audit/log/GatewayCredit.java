@@ -88,7 +88,7 @@ final class GatewayCredit {
         }
     }
 
-    /** Applies an event of an opening order. {@code spentCents} is what a fill collected from its freeze, and
+    /** Applies an event of an opening order. {@code spentCents} is what a fill took from its freeze, and
      * {@code acceptedEpoch} the epoch of the order if the event accepts it. */
     void applyOpeningEvent(
             TrackedOrder order, AuditedEvent event, long freezePrice, long spentCents, int acceptedEpoch) {
@@ -115,11 +115,12 @@ final class GatewayCredit {
     }
 
     /** Applies an event of a closing order. The lots that it closes become idle at this gateway. */
-    void applyClosingEvent(TrackedOrder order, AuditedEvent event) {
+    void applyClosingEvent(TrackedOrder order, AuditedEvent event, long spentCents) {
         Commitment commitment = commitments.computeIfAbsent(order, key -> new Commitment());
         if (event.type() == HistoryType.ACCEPTED) {
             commitment.epoch = balances.getEpoch();
         } else if (event.type() == HistoryType.FILLED) {
+            balances.addAmounts(getFunds(event.account()), commitment.epoch, -spentCents, 0);
             PositionResources.visitLimits(
                     gateway.getReferenceData(),
                     event.account(),

@@ -1,5 +1,8 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.escrow.ResourceIds;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Slice;
@@ -22,6 +25,7 @@ final class HolderBalances {
     private final Long2ObjectHashMap<Balance> balances = new Long2ObjectHashMap<>();
     private final AllocationDecoder allocation = new AllocationDecoder();
     private final CreditReturnDecoder creditReturn = new CreditReturnDecoder();
+    private final PositionConfirmationDecoder confirmation = new PositionConfirmationDecoder();
     private int epoch;
 
     private static final class Balance {
@@ -77,6 +81,10 @@ final class HolderBalances {
         if (Messages.getTemplateId(buffer, offset) == CreditReturnDecoder.TEMPLATE_ID) {
             Messages.wrapDecoder(creditReturn, buffer, offset);
             addAmounts(creditReturn.resource(), epoch, -creditReturn.amount(), 0);
+        } else if (Messages.getTemplateId(buffer, offset) == PositionConfirmationDecoder.TEMPLATE_ID
+                && Messages.wrapDecoder(confirmation, buffer, offset).complete() == Flag.TRUE) {
+            long funds = ResourceIds.getFunds(referenceData.get().getAccountMember(confirmation.account()));
+            addAmounts(funds, confirmation.epoch(), -confirmation.spentReserve(), 0);
         }
     }
 

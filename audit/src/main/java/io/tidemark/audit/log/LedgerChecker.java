@@ -1,5 +1,7 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.protocol.wire.FillAckDecoder;
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.escrow.OpeningAllocation;
@@ -41,9 +43,11 @@ final class LedgerChecker extends GroupChecker {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final AllocationDecoder allocationDecoder = new AllocationDecoder();
     private final CreditReturnDecoder returnDecoder = new CreditReturnDecoder();
+    private final PositionConfirmationDecoder confirmationDecoder = new PositionConfirmationDecoder();
 
     private final ExpectedFigures figures;
     private final ExpectedExpiries expiries;
+    private final ExpectedCredits credits;
 
     private ExpectedPositions positions;
     private int tradingDay;
@@ -74,6 +78,7 @@ final class LedgerChecker extends GroupChecker {
         cashBook = new CashBook(cluster.layout(), ledger, loanBook);
         figures = new ExpectedFigures(ledger::getReferenceData, () -> positions.store);
         expiries = new ExpectedExpiries(cluster.layout(), shard, ledger, loanBook);
+        credits = new ExpectedCredits(ledger, positions.store);
         tradingDay = ledger.getTradingDay();
         comparedData = opening;
     }
@@ -127,6 +132,12 @@ final class LedgerChecker extends GroupChecker {
                 observeFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
             case CreditReturnDecoder.TEMPLATE_ID ->
                 loanBook.addReturn(sourceGroup, Messages.wrapDecoder(returnDecoder, buffer, offset));
+            case PositionConfirmationDecoder.TEMPLATE_ID ->
+                observeConfirmation(sourceGroup, Messages.wrapDecoder(confirmationDecoder, buffer, offset));
+            case FillAckDecoder.TEMPLATE_ID -> {
+                FillAckDecoder ack = Messages.wrapDecoder(new FillAckDecoder(), buffer, offset);
+                credits.tryEnterEpoch(ack.account(), ack.epoch());
+            }
             case ExpiredLotsDecoder.TEMPLATE_ID ->
                 expiries.observeReceived(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
             case DayClosedDecoder.TEMPLATE_ID -> expiries.loadLimits(positions);
@@ -142,8 +153,6 @@ final class LedgerChecker extends GroupChecker {
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
         if (Messages.getTemplateId(buffer, offset) == ExpiredLotsDecoder.TEMPLATE_ID) {
             expiries.observeSent(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
-        } else if (Messages.getTemplateId(buffer, offset) == ReserveGrantDecoder.TEMPLATE_ID) {
-            loanBook.addReserveGrant(destinationGroup, Messages.wrapDecoder(new ReserveGrantDecoder(), buffer, offset));
         } else if (Messages.getTemplateId(buffer, offset) == AllocationDecoder.TEMPLATE_ID) {
             // The entry of a settlement may lend the lots that have expired.
             followSettlement();
@@ -161,6 +170,7 @@ final class LedgerChecker extends GroupChecker {
     public void endEntry() {
         super.endEntry();
         compareRules();
+        credits.endEntry();
         archive.observeSealedSegments();
         followSettlement();
         expiries.checkReports();
@@ -173,6 +183,7 @@ final class LedgerChecker extends GroupChecker {
                 ledger.getPositions(), ledger.getReferenceData().getAccountCount());
         tradingDay = ledger.getTradingDay();
         loanBook.restoreFrom(ledger);
+        credits.restoreFromLedger();
         ledger.getEarlyExpiredLots().forEach((resource, lots) -> loanBook.getLoans(resource).heldLots -= lots);
         expiries.loadLimits(positions);
         listMembers().forEach(cashBook::restoreCash);
@@ -195,6 +206,13 @@ final class LedgerChecker extends GroupChecker {
         cashBook.observeResult(result, getLogTimeNs(), getWallTimeUs());
     }
 
+    private void observeConfirmation(int gateway, PositionConfirmationDecoder message) {
+        if (credits.observeConfirmation(gateway, message)) {
+            long funds = ResourceIds.getFunds(ledger.getReferenceData().getAccountMember(message.account()));
+            loanBook.spendLoan(funds, gateway, message.epoch(), message.spentReserve());
+        }
+    }
+
     private void observeFill(int engineGroup, FillReportDecoder fill) {
         ReferenceData referenceData = ledger.getReferenceData();
         int member = referenceData.getAccountMember(fill.account());
@@ -211,7 +229,9 @@ final class LedgerChecker extends GroupChecker {
             }
         });
         if (isOwnerOf(member)) {
-            loanBook.spendLoan(ResourceIds.getFunds(member), gateway, fill.epoch(), fill.frozenAmount());
+            long uncollectedFreeze = fill.actingVersion() >= 5 ? Math.max(0, fill.uncollectedFreeze()) : 0;
+            loanBook.spendLoan(ResourceIds.getFunds(member), gateway, fill.epoch(), fill.frozenAmount() + uncollectedFreeze);
+            credits.observeFill(fill);
             loanBook.spendLoan(ResourceIds.getFunds(member), engineGroup, 0, fill.topUpAmount());
             positions.addLots(referenceData, fill.account(), fill.contract(), longSide, addedLots);
             figures.addFill(
@@ -314,10 +334,11 @@ final class LedgerChecker extends GroupChecker {
         IntStream.range(0, referenceData.getContractCount())
                 .forEach(contract -> calculator.setMark(contract, ledger.getMark(contract)));
         Long2LongCounterMap requirements = figures.computeRequirements(calculator);
+        Long2LongCounterMap collectedMargins = figures.computeCollectedMargins(calculator, credits);
         Long2LongCounterMap profits = figures.computeProfits(calculator);
         listMembers().forEach(member -> {
             Pool pool = ledger.peekPool(ResourceIds.getFunds(member));
-            long requirement = pool.getSettled() + pool.getPendingSettled();
+            long requirement = ledger.getRequirement(member);
             if (requirement != requirements.get(member)) {
                 throw Descriptions.createViolation(
                         referenceData,
@@ -325,6 +346,16 @@ final class LedgerChecker extends GroupChecker {
                         "the requirement is %s instead of %s",
                         requirement,
                         requirements.get(member));
+            }
+            long margin = pool.getSettled() + pool.getPendingSettled();
+            // During a settlement, expired lots lose their credit account by account.
+            if (margin != Math.max(0, collectedMargins.get(member)) && !ledger.isClosingDay()) {
+                throw Descriptions.createViolation(
+                        referenceData,
+                        pool.getResource(),
+                        "collected and pending margin are %s instead of %s",
+                        margin,
+                        collectedMargins.get(member));
             }
             long equity = pool.getCapacity() - pool.getPendingCapacity();
             long expectedEquity = Math.max(0, cashBook.getCash(member) + Math.min(0, profits.get(member)));

@@ -122,11 +122,6 @@ final class LoanBook {
         }
     }
 
-    /** Applies a close reserve that the shard has just sent. */
-    void addReserveGrant(int holder, ReserveGrantDecoder grant) {
-        addGrant(grant.resource(), holder, grant.epoch(), grant.amount());
-    }
-
     void addReturn(int holder, CreditReturnDecoder creditReturn) {
         Loan loan = getLoan(getLoans(creditReturn.resource()), holder, creditReturn.epoch());
         loan.addOutstanding(-creditReturn.amount());
