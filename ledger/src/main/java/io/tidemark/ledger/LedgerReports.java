@@ -16,6 +16,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.PartyType;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -136,25 +137,35 @@ final class LedgerReports {
         return metrics;
     }
 
+    /** Shows the requirement as collected, whether or not its fills are confirmed, and the withheld credit as part of the loans. */
     private LedgerFunds describeFunds(LedgerMember member) {
         Pool pool = peekPool(member);
-        List<LedgerFunds.Loan> loans = listHolders()
-                .mapToObj(holder -> new LedgerFunds.Loan(
-                        holder, pool.getOutstanding(holder), leases.computeAmountInDoubt(pool, holder)))
-                .filter(loan -> loan.outstanding() != 0)
-                .toList();
+        long centsAtLedger = pool.getFree() + pool.getSettled();
+        List<LedgerFunds.Loan> loans = new ArrayList<>();
+        for (int holder : listHolders().toArray()) {
+            long withheldCredit = Math.max(0, Math.min(pool.getWithheldCredit(holder), centsAtLedger));
+            centsAtLedger -= withheldCredit;
+            long outstanding = pool.getOutstanding(holder) + withheldCredit;
+            long inDoubt = leases.computeAmountInDoubt(pool, holder);
+            if (outstanding != 0) {
+                boolean isAllInDoubt = inDoubt > 0 && inDoubt == pool.getOutstanding(holder);
+                loans.add(new LedgerFunds.Loan(holder, outstanding, isAllInDoubt ? outstanding : inDoubt));
+            }
+        }
+        long requirement = member.getRequirement();
+        long collected = Math.min(requirement, centsAtLedger);
         return new LedgerFunds(
                 shard.getReferenceData().getMember(member.index).name(),
                 member.index,
                 member.getCash(),
                 member.getMarkedEquity(),
                 pool.getCapacity(),
-                pool.getSettled(),
-                member.getRequirement(),
+                collected,
+                requirement,
                 member.getMarginCall(),
                 pool.getPendingCapacity(),
-                pool.getPendingSettled(),
-                pool.getFree(),
+                requirement - collected,
+                centsAtLedger - collected,
                 loans,
                 deficits.computeWithdrawableEquity(member));
     }
