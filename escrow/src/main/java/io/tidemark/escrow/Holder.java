@@ -223,20 +223,10 @@ public final class Holder {
         }
     }
 
-    /** Records the freeze of a fill beyond its collected margin. The ledger needs the current sum while the slice is swept. */
-    public void addUncollectedFreeze(Slice slice, long amount, int creditEpoch) {
-        if (creditEpoch == epoch && amount != 0) {
-            slice.uncollectedTotal += amount;
-            if (slice.allowance == 0) {
-                slice.isReturnDue = true;
-                markDirty(slice);
-            }
-        }
-    }
 
-    /** Adds to the frozen funds that are only an upper bound of a need, and become exact in a sweep. The ledger denies no claim that they cover. */
-    public void addEstimate(Slice slice, long amount) {
-        slice.estimate += amount;
+    /** Sets the frozen funds that are only an upper bound of a need, and become exact in a sweep. The ledger denies no claim that they cover. */
+    public void setEstimate(Slice slice, long amount) {
+ slice.estimate = amount;
         if (slice.exceedsReportedBound()) {
             markDirty(slice);
         }

@@ -30,6 +30,8 @@ final class CloseReserves {
     /** A confirmation takes time linear in the portfolio, here and at the shard. */
     private static final long LARGE_CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long UNKNOWN_CARRIED_DEFICIT = Long.MAX_VALUE;
+
     private enum Resize {
         /** Keeps or takes the linear need if that is affordable. */
         ORDINARY,
@@ -324,10 +326,10 @@ final class CloseReserves {
         account.bisectedOrderKey = 0;
     }
 
-    /** Confirms the first positions after an upgrade. The orders keep what they lack under today's rule as a carried deficit. */
+    /** Confirms the first positions after an upgrade. What the orders lack only by today's rule is a carried deficit. */
     void adoptReserve(AccountState account) {
         account.hasUnconfirmedLots = true;
-        account.carriedDeficit = Long.MAX_VALUE;
+        account.carriedDeficit = UNKNOWN_CARRIED_DEFICIT;
         resizeReserve(account, Resize.REVIEW, /* previousCredit= */ Long.MAX_VALUE);
     }
 
@@ -473,9 +475,12 @@ final class CloseReserves {
         long releasedCents = Math.min(excess, Math.max(0, covered - reserve));
         long withheldChange = reserve - (account.getReserve() - excess);
         changeReserve(account, -excess, withheldChange);
+        long previousCarriedDeficit = account.carriedDeficit;
+        account.carriedDeficit = previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT
+                ? Math.max(0, need - reserve - account.unfundedReserve)
+                : Math.min(previousCarriedDeficit, need - reserve);
         account.unfundedReserve = need - reserve;
-        boolean hasNewCarriedDeficit = account.unfundedReserve < account.carriedDeficit;
-        account.carriedDeficit = Math.min(account.carriedDeficit, account.unfundedReserve);
+        boolean hasNewCarriedDeficit = account.carriedDeficit != previousCarriedDeficit;
         confirmed.endConfirmation(account, withheldChange, excess - releasedCents, hasNewCarriedDeficit);
 
         Slice funds = account.member.getFundsSlice();
@@ -515,7 +520,7 @@ final class CloseReserves {
     /** Tells the holder how much of the reserves a sweep may release. */
     private void addEstimate(GatewayMember member, long cents) {
         member.linearReserve += cents;
-        holder.addEstimate(member.getFundsSlice(), cents);
+        holder.setEstimate(member.getFundsSlice(), member.linearReserve);
     }
 
     private static long getIdleFunds(AccountState account) {

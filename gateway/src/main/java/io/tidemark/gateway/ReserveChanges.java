@@ -1,5 +1,7 @@
 package io.tidemark.gateway;
 
+import java.util.Arrays;
+
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.CreditRanges;
@@ -99,6 +101,12 @@ final class ReserveChanges {
         }
         isUpgradePending = false;
         margins.sampleMarks();
+        for (GatewayMember member : accounts.getMembers()) {
+            // Release 0.4.0 counted its own estimates, and the reserves of fenced epochs.
+            holder.setEstimate(member.getFundsSlice(), 0);
+            member.frozen = Arrays.stream(member.frozenByEngine).sum()
+                    + member.accounts.stream().mapToLong(AccountState::getReserve).sum();
+        }
         for (AccountState account : accounts.getAccounts()) {
             claims.abandonClaim(account);
             if (account.orderCount > 0 && positions.canHoldBothSides(account)) {

@@ -130,7 +130,7 @@ class CloseTest extends GatewayFixture {
     }
 
     @Test
-    void fillOfAnEarlierReleaseThatAddsTheOtherSideSendsTheUnsentAcknowledgements() {
+    void fillOfAnEarlierReleaseThatAddsTheOtherSideConfirmsAllLots() {
         int versionOffset = 6;
         placeOrder(HOLDING_ACCOUNT, 1, Side.SELL, 1, 100);
         placeOrder(HOLDING_ACCOUNT, 2, Side.BUY, 1, 100);
@@ -141,7 +141,8 @@ class CloseTest extends GatewayFixture {
         engineReports.forEach(report -> report[versionOffset] = 3);
         deliverEngineReports();
 
-        assertThat(peers.listTemplateIdsInFlight()).contains(FillAckDecoder.TEMPLATE_ID);
+        runLedger();
+assertThat(peers.confirmations).containsExactly("all 0: 11/1 withheld 0.00 spent 0.00");
     }
 
     @Test

@@ -1,5 +1,15 @@
 package io.tidemark.gateway;
 
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
+
+import io.tidemark.protocol.wire.Flag;
+
+import io.tidemark.protocol.Money;
+
+import java.util.Locale;
+
+import java.util.ArrayList;
+
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
@@ -39,7 +49,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class EscrowPeers {
     private record Envelope(int source, int destination, DirectBuffer message) {}
 
-    private final GroupLayout layout;
+    /** The delivered confirmations, as "[all ]CONTRACT: LONG/SHORT[ withheld AMOUNT spent AMOUNT]". */
+ final List<String> confirmations = new ArrayList<>();
+
+ private final GroupLayout layout;
     private final Supplier<ReferenceData> referenceData;
     private final BiConsumer<Integer, DirectBuffer> gatewayChannel;
     private final Map<Integer, Lender> lenders = new HashMap<>();
@@ -162,10 +175,10 @@ final class EscrowPeers {
                             .granted(Messages.toFlag(true))
                             .stepLoss(0));
             inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
-        } else if (templateId == FillAckDecoder.TEMPLATE_ID) {
-            grantReserve(envelope, Messages.wrapDecoder(new FillAckDecoder(), envelope.message(), 0), nowNs);
+        } else if (templateId == PositionConfirmationDecoder.TEMPLATE_ID) {
+            applyConfirmation(Messages.wrapDecoder(new PositionConfirmationDecoder(), envelope.message(), 0), nowNs);
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
-                && templateId != LossReturnDecoder.TEMPLATE_ID
+                
                 && templateId != SpreadCountDecoder.TEMPLATE_ID
                 && templateId != MarginTermsAckDecoder.TEMPLATE_ID
                 && templateId != EngineStatusDecoder.TEMPLATE_ID
@@ -178,22 +191,19 @@ final class EscrowPeers {
         }
     }
 
-    private void grantReserve(Envelope envelope, FillAckDecoder ack, long nowNs) {
-        Lender lender = lenders.get(envelope.destination());
-        if (ack.requestedReserve() > 0 && ack.epoch() >= lender.getFirstUnfencedEpoch(0)) {
-            long resource = ResourceIds.getFunds(referenceData.get().getAccountMember(ack.account()));
-            lender.beginEntry(nowNs);
-            long amount = lender.lendReserve(lender.getPool(resource), 0, ack.epoch(), ack.requestedReserve());
-            byte[] grant = Messages.encode(
-                    new ReserveGrantEncoder(),
-                    message -> message.resource(resource)
-                            .requestedAmount(ack.requestedReserve())
-                            .amount(amount)
-                            .account(ack.account())
-                            .epoch(ack.epoch()));
-            inFlight.add(new Envelope(envelope.destination(), 0, new UnsafeBuffer(grant)));
-            lender.endEntry();
-        }
+    private void applyConfirmation(PositionConfirmationDecoder confirmation, long nowNs) {
+        long resource = ResourceIds.getFunds(referenceData.get().getAccountMember(confirmation.account()));
+        settle(resource, 0, confirmation.epoch(), confirmation.spentReserve(), nowNs);
+        confirmations.add(String.format(
+                Locale.ROOT,
+                "%s%d: %d/%d%s",
+                confirmation.replacesAll() == Flag.TRUE ? "all " : "",
+                confirmation.contract(),
+                confirmation.longLots(),
+                confirmation.shortLots(),
+                confirmation.complete() == Flag.TRUE
+                        ? " withheld " + Money.format(confirmation.withheldChange()) + " spent " + Money.format(confirmation.spentReserve())
+                        : ""));
     }
 
     /** Fences and reclaims the gateway's epoch at every shard. */

@@ -360,7 +360,8 @@ abstract class GatewayFixture {
     void executeFill(ScriptedEngine.EngineOrder order, int quantity, long price) {
         ReferenceData referenceData = gateway.getReferenceData();
         long collected = order.isOpening ? quantity * referenceData.computeLotMargin(order.contract, price) : 0;
-        long frozenAmount = Math.min(collected, quantity * order.lotMargin);
+        long freeze = Math.max(0, quantity * order.lotMargin);
+ long frozenAmount = Math.min(collected, freeze);
         int oldEngineLots = order.getEngineLots();
         engine.fill(order, quantity, price, frozenAmount, collected - frozenAmount);
 
@@ -370,9 +371,7 @@ abstract class GatewayFixture {
         peers.settle(
                 ResourceIds.getFunds(referenceData.getAccountMember(order.account)),
                 0,
-                order.epoch,
-                frozenAmount,
-                nowNs);
+                order.epoch, freeze, nowNs);
         for (long limit : listLimits(order)) {
             peers.settle(limit, ENGINE_GROUP, 0, engineLots, nowNs);
             peers.settle(limit, 0, order.epoch, lots - engineLots, nowNs);

@@ -211,7 +211,7 @@ final class ScriptedEngine {
                         .tradeId(++tradeCount)
                         .price(price)
                         .frozenAmount(frozenAmount)
-                        .topUpAmount(topUpAmount)
+                        .topUpAmount(topUpAmount).uncollectedFreeze(quantity * order.lotMargin - frozenAmount)
                         .quantity(quantity)));
     }
 

@@ -26,20 +26,16 @@ public final class GatewayImporter {
         getField(gateway, "counters", GatewayCounters.class).writeSnapshot(output);
         getField(gateway, "leases", HeldLeases.class).writeSnapshot(output);
         getField(gateway, "markProbes", MarkProbes.class).writeSnapshot(output);
-        getField(gateway, "credit", CreditCheck.class).writeSnapshot(output);
+        ReserveSections.writeCreditCheck(gateway, output);
         getField(gateway, "contracts", Contracts.class).writeSnapshot(output);
         getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
-        getField(gateway, "orders", OrderTable.class).writeSnapshot(output);
+        ReserveSections.writeOrders(gateway, output);
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
         getField(gateway, "positions", Positions.class).writeSnapshot(output);
-        getField(gateway, "pendingRequests", UnconfirmedRequests.class)
-                .writeSnapshot(output, getField(gateway, "orders", OrderTable.class));
-        getField(gateway, "parkedRequests", ParkedRequests.class).writeSnapshot(output);
-        getField(gateway, "reserves", CloseReserves.class).writeSnapshot(output);
-        getField(gateway, "closeCancels", CloseCancels.class).writeSnapshot(output);
-        getField(gateway, "reserveReviews", ReserveReviews.class).writeSnapshot(output);
-        getField(gateway, "fillAcks", FillAcks.class).writeSnapshot(output);
-        getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class).writeSnapshot(output);
+        ReserveSections.writePendingRequests(gateway, output);
+ReserveSections.writeParkedRequests(gateway, output);
+ReserveSections.writeReserves(gateway, output);
+getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class).writeSnapshot(output);
         getField(gateway, "fixAcceptor", FixAcceptor.class).writeSnapshot(output);
         getField(gateway, "cancelScan", CancelScan.class).writeSnapshot(output);
         getField(gateway, "massCancelConfirmations", MassCancelConfirmations.class)
