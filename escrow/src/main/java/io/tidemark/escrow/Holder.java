@@ -223,10 +223,9 @@ public final class Holder {
         }
     }
 
-
     /** Sets the frozen funds that are only an upper bound of a need, and become exact in a sweep. The ledger denies no claim that they cover. */
     public void setEstimate(Slice slice, long amount) {
- slice.estimate = amount;
+        slice.estimate = amount;
         if (slice.exceedsReportedBound()) {
             markDirty(slice);
         }

@@ -127,8 +127,8 @@ final class OrderFunding {
         request.isBisected = false;
         if (!account.hasConfirmedLots || (denial == Reason.NONE && !isBisectedClose)) {
             request.addedReserve = reserves.computeIncrease(account, contract, isLong, isOpening, lots, cents);
- request.bisectedNeed = account.getUsableReserve() + request.addedReserve;
- } else {
+            request.bisectedNeed = account.getUsableReserve() + request.addedReserve;
+        } else {
             if (lotMargin < 0 || (bisected == null && isOpening)) {
                 request.isBisected = true;
                 bisected = replaced;

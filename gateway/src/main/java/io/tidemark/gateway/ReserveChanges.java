@@ -1,7 +1,5 @@
 package io.tidemark.gateway;
 
-import java.util.Arrays;
-
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.CreditRanges;
@@ -12,6 +10,7 @@ import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** The events that change the confirmed positions or the credit of many accounts at once: a sweep, a spread, an expiry, a fence and an upgrade. */
@@ -105,7 +104,9 @@ final class ReserveChanges {
             // Release 0.4.0 counted its own estimates, and the reserves of fenced epochs.
             holder.setEstimate(member.getFundsSlice(), 0);
             member.frozen = Arrays.stream(member.frozenByEngine).sum()
-                    + member.accounts.stream().mapToLong(AccountState::getReserve).sum();
+                    + member.accounts.stream()
+                            .mapToLong(AccountState::getReserve)
+                            .sum();
         }
         for (AccountState account : accounts.getAccounts()) {
             claims.abandonClaim(account);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.escrow.LeaseTerms;
 import io.tidemark.protocol.wire.Effect;
-import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -142,7 +141,7 @@ class CloseTest extends GatewayFixture {
         deliverEngineReports();
 
         runLedger();
-assertThat(peers.confirmations).containsExactly("all 0: 11/1 withheld 0.00 spent 0.00");
+        assertThat(peers.confirmations).containsExactly("all 0: 11/1 withheld 0.00 spent 0.00");
     }
 
     @Test

@@ -1,15 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.protocol.wire.PositionConfirmationDecoder;
-
-import io.tidemark.protocol.wire.Flag;
-
-import io.tidemark.protocol.Money;
-
-import java.util.Locale;
-
-import java.util.ArrayList;
-
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
@@ -19,24 +9,26 @@ import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.EngineStatusDecoder;
-import io.tidemark.protocol.wire.FillAckDecoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
-import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
-import io.tidemark.protocol.wire.ReserveGrantEncoder;
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.RevaluationRequestDecoder;
 import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseEncoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.BiConsumer;
@@ -50,9 +42,9 @@ final class EscrowPeers {
     private record Envelope(int source, int destination, DirectBuffer message) {}
 
     /** The delivered confirmations, as "[all ]CONTRACT: LONG/SHORT[ withheld AMOUNT spent AMOUNT]". */
- final List<String> confirmations = new ArrayList<>();
+    final List<String> confirmations = new ArrayList<>();
 
- private final GroupLayout layout;
+    private final GroupLayout layout;
     private final Supplier<ReferenceData> referenceData;
     private final BiConsumer<Integer, DirectBuffer> gatewayChannel;
     private final Map<Integer, Lender> lenders = new HashMap<>();
@@ -178,7 +170,6 @@ final class EscrowPeers {
         } else if (templateId == PositionConfirmationDecoder.TEMPLATE_ID) {
             applyConfirmation(Messages.wrapDecoder(new PositionConfirmationDecoder(), envelope.message(), 0), nowNs);
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
-                
                 && templateId != SpreadCountDecoder.TEMPLATE_ID
                 && templateId != MarginTermsAckDecoder.TEMPLATE_ID
                 && templateId != EngineStatusDecoder.TEMPLATE_ID
@@ -202,7 +193,8 @@ final class EscrowPeers {
                 confirmation.longLots(),
                 confirmation.shortLots(),
                 confirmation.complete() == Flag.TRUE
-                        ? " withheld " + Money.format(confirmation.withheldChange()) + " spent " + Money.format(confirmation.spentReserve())
+                        ? " withheld " + Money.format(confirmation.withheldChange()) + " spent "
+                                + Money.format(confirmation.spentReserve())
                         : ""));
     }
 

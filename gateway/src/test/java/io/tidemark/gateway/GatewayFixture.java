@@ -361,7 +361,7 @@ abstract class GatewayFixture {
         ReferenceData referenceData = gateway.getReferenceData();
         long collected = order.isOpening ? quantity * referenceData.computeLotMargin(order.contract, price) : 0;
         long freeze = Math.max(0, quantity * order.lotMargin);
- long frozenAmount = Math.min(collected, freeze);
+        long frozenAmount = Math.min(collected, freeze);
         int oldEngineLots = order.getEngineLots();
         engine.fill(order, quantity, price, frozenAmount, collected - frozenAmount);
 
@@ -369,9 +369,7 @@ abstract class GatewayFixture {
         long engineLots = (long) (oldEngineLots - order.getEngineLots()) * contract.weight();
         long lots = (long) quantity * contract.weight() * (order.isOpening ? 1 : -1);
         peers.settle(
-                ResourceIds.getFunds(referenceData.getAccountMember(order.account)),
-                0,
-                order.epoch, freeze, nowNs);
+                ResourceIds.getFunds(referenceData.getAccountMember(order.account)), 0, order.epoch, freeze, nowNs);
         for (long limit : listLimits(order)) {
             peers.settle(limit, ENGINE_GROUP, 0, engineLots, nowNs);
             peers.settle(limit, 0, order.epoch, lots - engineLots, nowNs);

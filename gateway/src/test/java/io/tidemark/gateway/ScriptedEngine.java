@@ -211,7 +211,8 @@ final class ScriptedEngine {
                         .tradeId(++tradeCount)
                         .price(price)
                         .frozenAmount(frozenAmount)
-                        .topUpAmount(topUpAmount).uncollectedFreeze(quantity * order.lotMargin - frozenAmount)
+                        .topUpAmount(topUpAmount)
+                        .uncollectedFreeze(quantity * order.lotMargin - frozenAmount)
                         .quantity(quantity)));
     }
 

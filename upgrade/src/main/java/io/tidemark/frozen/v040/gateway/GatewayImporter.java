@@ -33,9 +33,9 @@ public final class GatewayImporter {
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
         getField(gateway, "positions", Positions.class).writeSnapshot(output);
         ReserveSections.writePendingRequests(gateway, output);
-ReserveSections.writeParkedRequests(gateway, output);
-ReserveSections.writeReserves(gateway, output);
-getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class).writeSnapshot(output);
+        ReserveSections.writeParkedRequests(gateway, output);
+        ReserveSections.writeReserves(gateway, output);
+        getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class).writeSnapshot(output);
         getField(gateway, "fixAcceptor", FixAcceptor.class).writeSnapshot(output);
         getField(gateway, "cancelScan", CancelScan.class).writeSnapshot(output);
         getField(gateway, "massCancelConfirmations", MassCancelConfirmations.class)

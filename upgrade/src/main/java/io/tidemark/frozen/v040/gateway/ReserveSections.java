@@ -59,7 +59,8 @@ final class ReserveSections {
 
     /** Omits each request's {@code unfrozenLotLoss}. */
     static void writePendingRequests(Gateway gateway, DataOutput output) throws IOException {
-        output.writeInt(getField(getField(gateway, "pendingRequests", UnconfirmedRequests.class), "count", Integer.class));
+        output.writeInt(
+                getField(getField(gateway, "pendingRequests", UnconfirmedRequests.class), "count", Integer.class));
         for (Order order : getField(gateway, "orders", OrderTable.class).listOrders()) {
             for (UnconfirmedRequest pending = order.firstPending; pending != null; pending = pending.next) {
                 output.writeLong(order.key);
@@ -100,7 +101,9 @@ final class ReserveSections {
         for (AccountState account : accounts.getAccounts()) {
             writeReserve(account, /* isFenced= */ account.closeReserveEpoch != epoch, output);
         }
-        Snapshots.writeLongs(output, /* bisectionChargeEndNs */ new long[accounts.getMembers().size()]);
+        Snapshots.writeLongs(
+                output, /* bisectionChargeEndNs */
+                new long[accounts.getMembers().size()]);
         output.writeInt(/* scheduledCount */ 0);
         output.writeLong(/* scheduleDeadlineNs */ Long.MAX_VALUE);
         getField(gateway, "reserves", CloseReserves.class).getExits().writeSnapshot(output);
@@ -129,9 +132,11 @@ final class ReserveSections {
         output.writeBoolean(isUsed);
         if (isUsed) {
             long revokedReserve = Math.min(reserve, account.revokedReserve);
-            Snapshots.writeLongs(output, reserve, /* withheldCredit */ 0, unfundedReserve, /* carriedDeficit */ 0, revokedReserve);
+            Snapshots.writeLongs(
+                    output, reserve, /* withheldCredit */ 0, unfundedReserve, /* carriedDeficit */ 0, revokedReserve);
             Snapshots.writeLongs(output, /* marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[4]);
-            Snapshots.writeLongs(output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);
+            Snapshots.writeLongs(
+                    output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);
             output.writeInt(/* fencedOrderCount */ 0);
             output.write(/* isLarge, isLinear, isDeficitDue, hasUnconfirmedLots, followsEarlierRequest */ new byte[5]);
         }
