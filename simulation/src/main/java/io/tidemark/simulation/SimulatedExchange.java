@@ -277,8 +277,8 @@ public final class SimulatedExchange {
 
     /** Returns recorded equity less frozen and collected margin. It is exact while no message is in transit. */
     public long getAvailableFunds(int member) {
-        Pool pool = getPool(ResourceIds.getFunds(member));
-        return pool.getCapacity() - pool.getSettled() - getFrozenFunds(member);
+        LedgerFunds funds = getLedgerFunds(member);
+        return funds.recordedEquity() - funds.collected() - getFrozenFunds(member);
     }
 
     private boolean areChannelsEmpty() {
