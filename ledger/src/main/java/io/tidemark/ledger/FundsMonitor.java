@@ -289,8 +289,7 @@ final class FundsMonitor {
     private void reviewShortfall(LedgerMember member, TermsCredits termsCredits) {
         Pool pool = shard.getFundsPool(member);
         if (exceedsEquity(member) && pool.getOutstanding() + pool.getWithheldCredit() > 0) {
-            long minMargin = member.getMargin() - members.getHedgeCredits().computeUnconfirmedCredit(member);
-            getOrAddShortfall(member).reviewExcess(minMargin, marks, corrector, this, termsCredits);
+            getOrAddShortfall(member).reviewExcess(members.getHedgeCredits(), marks, corrector, this, termsCredits);
         } else {
             shortfalls.remove(member.index);
         }

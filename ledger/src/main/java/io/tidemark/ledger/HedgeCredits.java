@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import java.util.function.Predicate;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
@@ -92,23 +93,33 @@ final class HedgeCredits {
     }
 
     long computeRequirement(LedgerMember member) {
-        var requirement = new WideSum();
-        requirement.copyFrom(member.margin);
-        for (AccountCredit credit : listUnconfirmedAccounts(member)) {
-            requirement.addProduct(-1, computeCreditChange(member.valuation, credit));
-        }
-        return requirement.divideRoundingDown(1);
+        return computeMarginBesidesReserves(member, credit -> false);
     }
 
     /** Returns the most that the confirmations of the member's reported fills can free at the shard. */
     long computeUnconfirmedCredit(LedgerMember member) {
         long cents = 0;
         for (AccountCredit credit : listUnconfirmedAccounts(member)) {
-            long creditChange = WideSum.clampResult(computeCreditChange(member.valuation, credit));
-            long retainedMargin = Math.max(0, Math.min(credit.retainedMargin, credit.withheldCredit));
-            cents = WideSum.clampResult(cents + Math.max(0, creditChange + retainedMargin));
+            cents = WideSum.clampResult(cents + computeUnconfirmedCredit(member.valuation, credit));
         }
         return cents;
+    }
+
+    /**
+     * Returns the least that the member needs besides some close reserves. Those already cover what their accounts' unconfirmed fills have
+     * used, and every other account counts with its requirement.
+     */
+    long computeMarginBesidesReserves(LedgerMember member, Predicate<AccountCredit> hasCountedReserve) {
+        var margin = new WideSum();
+        margin.copyFrom(member.margin);
+        for (AccountCredit credit : listUnconfirmedAccounts(member)) {
+            margin.addProduct(
+                    -1,
+                    hasCountedReserve.test(credit)
+                            ? computeUnconfirmedCredit(member.valuation, credit)
+                            : computeCreditChange(member.valuation, credit));
+        }
+        return margin.divideRoundingDown(1);
     }
 
     /** Returns the accounts whose confirmed positions differ from the reported ones, in no particular order. */
@@ -146,6 +157,11 @@ final class HedgeCredits {
                 }
             });
         }
+    }
+
+    private long computeUnconfirmedCredit(Valuation valuation, AccountCredit credit) {
+        long retainedMargin = Math.max(0, Math.min(credit.retainedMargin, credit.withheldCredit));
+        return Math.max(0, WideSum.clampResult(computeCreditChange(valuation, credit)) + retainedMargin);
     }
 
     private boolean hasExpiredLots(int account) {

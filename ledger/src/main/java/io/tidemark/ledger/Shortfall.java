@@ -51,9 +51,8 @@ final class Shortfall {
         Arrays.fill(caps, Long.MAX_VALUE);
     }
 
-    /** @param minMargin the member's margin, less what the confirmations of its reported fills can free */
     void reviewExcess(
-            long minMargin, Marks marks, Corrector corrector, FundsMonitor monitor, TermsCredits termsCredits) {
+            HedgeCredits credits, Marks marks, Corrector corrector, FundsMonitor monitor, TermsCredits termsCredits) {
         Pool pool = shard.getFundsPool(member);
         long[] frozen = new long[caps.length];
         long frozenTotal = 0;
@@ -71,7 +70,11 @@ final class Shortfall {
                 isResponseDue |= shard.outbox.isResponsive(gateway);
             }
         }
-        long excess = minMargin + frozenTotal - member.getMarkedEquity();
+        long margin = credits.computeMarginBesidesReserves(member, credit -> {
+            int gateway = shard.getReferenceData().getAccountGateway(credit.account);
+            return credit.epoch == leases.getLiveEpoch(gateway) && pool.isSwept(gateway, credit.epoch);
+        });
+        long excess = margin + frozenTotal - member.getMarkedEquity();
         if (Math.min(frozenTotal, excess) <= 0) {
             resetConfirmation();
         } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
