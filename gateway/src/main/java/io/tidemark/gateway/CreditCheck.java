@@ -22,14 +22,19 @@ final class CreditCheck {
     /** Covers the round trip in which a new leader connects to the shards and obtains its leases. */
     static final long LEASE_WAIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    private final Holder holder;
+    /** A shard corrects the slices within this time of a new mark. */
+ private static final long MAX_CORRECTION_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+
+ private final Holder holder;
     private final LimitSlices limits;
     private final HeldLeases leases;
 
-    private final GatewayCounters counters;
+    private final SampledMargins margins;
+private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
-    CreditCheck(Holder holder, LimitSlices limits, HeldLeases leases, GatewayCounters counters) {
+    CreditCheck(Holder holder, LimitSlices limits, HeldLeases leases, SampledMargins margins, GatewayCounters counters) {
+ this.margins = margins;
 
         this.holder = holder;
         this.limits = limits;
@@ -70,8 +75,7 @@ final class CreditCheck {
         if (lots > 0 && limits.exceedMemberLimit(account, contract.product(), isLong, weightedLots)) {
             return Reason.MEMBER_POSITION_LIMIT;
         }
-        // A member must be able to close while its shard is stopped, and no money depends on a lease.
-        boolean isCoveredClose = !request.isOpening
+        boolean isCoveredClose = !request.isOpening && canFundClose(account)
                 && cents
                         <= request.reservedCents
                                 + account.member.getFundsSlice().getIdle();
@@ -124,6 +128,12 @@ final class CreditCheck {
     /** Takes {@code cents} if that is possible without waiting. */
     boolean tryAcquireFunds(AccountState account, long cents) {
         return hasIdleFunds(account, cents) && holder.tryTake(account.member.getFundsSlice(), cents);
+    }
+
+    /** A member must be able to close while its shard is stopped, so its slice needs no lease unless a mark may have devalued it since. */
+    boolean canFundClose(AccountState account) {
+        return leases.isHeld(account.member.shard)
+                || margins.areMarksConstantSince(leases.getGrantRequestNs(account.member.shard) - MAX_CORRECTION_DELAY_NS);
     }
 
     boolean holdsLeases(AccountState account) {

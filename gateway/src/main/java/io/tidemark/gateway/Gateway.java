@@ -188,7 +188,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         var cancelRelay = new CancelRelay(index, contracts, orders, holder, markProbes, closeCancels, engines, writer);
         reserveReviews =
                 new ReserveReviews(accounts, margins, reserves, reserveClaims, exemptCloses, cancelRelay, writer);
-        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, counters);
+        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, margins, counters);
         funding = new OrderFunding(contracts, credit, reserves);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);

@@ -94,6 +94,15 @@ final class HeldLeases {
         return isHeld(account.member.shard) && (!account.hasGroup() || isHeld(account.groupShard));
     }
 
+    boolean isHeld(int shard) {
+ return nowNs < expiryNs[shard];
+ }
+
+ /** Returns when the latest grant of {@code shard} was requested. */
+    long getGrantRequestNs(int shard) {
+        return grantRequestNs[shard];
+    }
+
     /** Returns whether the account's missing leases can still arrive before {@code deadlineNs}. */
     boolean areExpected(AccountState account, long deadlineNs) {
         return nowNs < deadlineNs
@@ -227,9 +236,6 @@ final class HeldLeases {
         return Math.max(nowNs, dropTimeNs + 1);
     }
 
-    private boolean isHeld(int shard) {
-        return nowNs < expiryNs[shard];
-    }
 
     private boolean isHeldOrExpected(int shard) {
         return isHeld(shard) || isResponsive(shard);

@@ -125,8 +125,10 @@ final class OrderFunding {
         Order bisected = reserves.getBisectedOrder(account);
         boolean isBisectedClose = replaced != null && replaced == bisected && !isOpening;
         request.isBisected = false;
+ // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
+ long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
         if (!account.hasConfirmedLots || (denial == Reason.NONE && !isBisectedClose)) {
-            request.addedReserve = reserves.computeIncrease(account, contract, isLong, isOpening, lots, cents);
+            request.addedReserve = reserves.computeIncrease(account, contract, isLong, isOpening, lots, otherCents);
             request.bisectedNeed = account.getUsableReserve() + request.addedReserve;
         } else {
             if (lotMargin < 0 || (bisected == null && isOpening)) {
@@ -138,7 +140,7 @@ final class OrderFunding {
                     : reserves.computeBisectedNeed(
                             account, contract, isLong, isOpening, lots, lotMargin, replaced, bisected);
             request.addedReserve =
-                    reserves.toIncrease(account, contract, isLong, isOpening, lots, request.bisectedNeed, cents);
+                    reserves.toIncrease(account, contract, isLong, isOpening, lots, request.bisectedNeed, otherCents);
         }
         return acquireFunds(
                 request, account, contract, isBuy, isOpening ? lots : 0, cents + request.addedReserve, denial);

@@ -32,7 +32,11 @@ final class SampledMargins {
     private long[] lowerLimits = {};
     private long[] upperLimits = {};
 
-    private long version;
+    /** By contract, the mark of the latest sample. */
+ private long[] marks = {};
+
+ private long markChangeNs = Long.MIN_VALUE;
+ private long version;
     private int staleCount;
     private boolean hasNewMarks;
 
@@ -47,7 +51,8 @@ final class SampledMargins {
         this.engines = engines;
         createCalculators(referenceData);
         for (int contract = 0; contract < lowerLimits.length; contract++) {
-            ranges.setPrices(contract, contracts.getMark(contract), contracts.getMark(contract));
+            marks[contract] = contracts.getMark(contract);
+ ranges.setPrices(contract, marks[contract], marks[contract]);
         }
         updateCalculators();
     }
@@ -76,6 +81,15 @@ final class SampledMargins {
     /** Returns the number of contracts whose marks were stale at the latest sample. */
     int getStaleCount() {
         return staleCount;
+    }
+
+    /** Returns whether all marks are current, and no sample has found a change of one at or after {@code timeNs}. */
+    boolean areMarksConstantSince(long timeNs) {
+        if (hasNewMarks && markChangeNs < timeNs) {
+ sampleMarks();
+ }
+ sampleMarksIfDue();
+ return staleCount == 0 && markChangeNs < timeNs;
     }
 
     void onMarksChanged() {
@@ -112,6 +126,8 @@ final class SampledMargins {
         staleCount = 0;
         for (int contract = 0; contract < lowerLimits.length; contract++) {
             long mark = contracts.getMark(contract);
+            markChangeNs = mark == marks[contract] ? markChangeNs : nowNs;
+            marks[contract] = mark;
             if (terms.isExpired(contract) || engines.isResponsive(contract)) {
                 hasChanged |= ranges.setPrices(contract, mark, mark);
             } else {
@@ -137,7 +153,8 @@ final class SampledMargins {
         ranges.writeTo(output);
         Snapshots.writeLongs(output, lowerLimits);
         Snapshots.writeLongs(output, upperLimits);
-        Snapshots.writeLongs(output, version, periodicSampleNs, earliestSampleNs);
+        Snapshots.writeLongs(output, marks);
+Snapshots.writeLongs(output, markChangeNs, version, periodicSampleNs, earliestSampleNs);
         output.writeInt(staleCount);
         output.writeBoolean(hasNewMarks);
     }
@@ -147,7 +164,9 @@ final class SampledMargins {
         ranges.readFrom(input);
         Snapshots.readLongs(input, lowerLimits);
         Snapshots.readLongs(input, upperLimits);
-        version = input.readLong();
+        Snapshots.readLongs(input, marks);
+markChangeNs = input.readLong();
+version = input.readLong();
         periodicSampleNs = input.readLong();
         earliestSampleNs = input.readLong();
         staleCount = input.readInt();
@@ -160,7 +179,8 @@ final class SampledMargins {
         ranges = new MarginRanges(terms);
         linearBounds = new LinearBounds(ranges);
         creditRanges = new CreditRanges(ranges);
-        widenLimits(lowerLimits.length);
+        marks = Arrays.copyOf(marks, terms.getContractCount());
+widenLimits(lowerLimits.length);
     }
 
     /** Extends the limits of the first {@code keptCount} contracts to the current ones, and replaces the others. */

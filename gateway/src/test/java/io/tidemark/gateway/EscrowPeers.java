@@ -1,5 +1,7 @@
 package io.tidemark.gateway;
 
+import io.tidemark.escrow.Pool;
+
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
@@ -122,6 +124,15 @@ final class EscrowPeers {
         lender.endEntry();
     }
 
+    /** Moves {@code amount} from the settled amount to the pool, as the ledger does with what no requirement needs. */
+    void releaseSettled(long resource, long amount, long nowNs) {
+        Lender lender = getLender(resource);
+        Pool pool = lender.getPool(resource);
+        lender.beginEntry(nowNs);
+        lender.setTargets(pool, pool.getCapacity(), pool.getSettled() - amount);
+        lender.endEntry();
+    }
+
     /** Claims lots at the engine, and delivers messages until that is decided. */
     boolean takeEngineLots(long resource, long amount, long nowNs) {
         runEngineEntry(
@@ -184,7 +195,9 @@ final class EscrowPeers {
 
     private void applyConfirmation(PositionConfirmationDecoder confirmation, long nowNs) {
         long resource = ResourceIds.getFunds(referenceData.get().getAccountMember(confirmation.account()));
-        settle(resource, 0, confirmation.epoch(), confirmation.spentReserve(), nowNs);
+        if (confirmation.epoch() >= getLender(resource).getFirstUnreclaimedEpoch(0)) {
+            settle(resource, 0, confirmation.epoch(), confirmation.spentReserve(), nowNs);
+        }
         confirmations.add(String.format(
                 Locale.ROOT,
                 "%s%d: %d/%d%s",

@@ -368,8 +368,9 @@ abstract class GatewayFixture {
         Contract contract = referenceData.getContract(order.contract);
         long engineLots = (long) (oldEngineLots - order.getEngineLots()) * contract.weight();
         long lots = (long) quantity * contract.weight() * (order.isOpening ? 1 : -1);
-        peers.settle(
-                ResourceIds.getFunds(referenceData.getAccountMember(order.account)), 0, order.epoch, freeze, nowNs);
+        long funds = ResourceIds.getFunds(referenceData.getAccountMember(order.account));
+        peers.settle(funds, 0, order.epoch, freeze, nowNs);
+        peers.releaseSettled(funds, freeze - frozenAmount, nowNs);
         for (long limit : listLimits(order)) {
             peers.settle(limit, ENGINE_GROUP, 0, engineLots, nowNs);
             peers.settle(limit, 0, order.epoch, lots - engineLots, nowNs);

@@ -1,5 +1,7 @@
 package io.tidemark.gateway;
 
+import io.tidemark.escrow.ResourceIds;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Codes;
@@ -28,14 +30,15 @@ class OrderEndTest extends GatewayFixture {
     }
 
     @Test
-    void fillBelowTheFreezePriceReleasesTheDifference() {
+    void fillBelowTheFreezePriceLeavesTheDifferenceToTheShard() {
         setMark(110);
         placeOrder(ACCOUNT, 1, 5, 110);
         long idle = view.getIdleFunds(MEMBER);
 
         fillOrder(1, 2, 100);
         assertThat(view.getFrozenFunds(MEMBER)).isEqualTo(33_00);
-        assertThat(view.getIdleFunds(MEMBER)).isEqualTo(idle + 2_00);
+        assertThat(view.getIdleFunds(MEMBER)).isEqualTo(idle);
+ assertThat(peers.getOutstanding(ResourceIds.getFunds(MEMBER))).isEqualTo(idle + 33_00);
         fillOrder(1, 3, 110);
 
         expectEvents("filled 1 x2 20.00", "filled 1 x3 33.00");

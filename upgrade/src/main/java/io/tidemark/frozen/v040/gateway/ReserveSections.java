@@ -120,7 +120,8 @@ final class ReserveSections {
         for (int contract = 0; contract < data.getContractCount(); contract++) {
             output.writeLong(data.getContract(contract).upperLimit());
         }
-        Snapshots.writeLongs(output, /* version, periodicSampleNs, earliestSampleNs */ new long[3]);
+        Snapshots.writeLongs(output, /* marks */ new long[data.getContractCount()]);
+Snapshots.writeLongs(output, /* markChangeNs, version, periodicSampleNs, earliestSampleNs */ new long[4]);
         output.writeInt(/* staleCount */ 0);
         output.writeBoolean(/* hasNewMarks */ false);
     }
