@@ -64,6 +64,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/NewMember' } } }
@@ -299,6 +301,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/CloseExemption' } } }
@@ -314,6 +318,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       responses:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
@@ -326,6 +332,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/NewToken' } } }
@@ -340,6 +348,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/NewAccounts' } } }
@@ -355,6 +365,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/contract'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Mark' } } }
@@ -370,6 +382,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/MarginRate' } } }
@@ -385,6 +399,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/PositionLimit' } } }
@@ -400,6 +416,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/MaxOrderQuantity' } } }
@@ -415,6 +433,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Halt' } } }
@@ -429,6 +449,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Halt' } } }
@@ -443,6 +465,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Listings' } } }
@@ -457,6 +481,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/PriceLimits' } } }
@@ -489,11 +515,22 @@ paths:
           description: Success
           headers:
             Tidemark-Ledger-Time:
-              description: >-
-                The time of this list. A change that repeats the header is rejected if another has since changed the same setting.
+              description: The time of this list, for the header of the same name in a change
               schema: { type: string }
           content:
             application/json: { schema: { $ref: '#/components/schemas/KillSwitchPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /ledger-time:
+    get:
+      operationId: getLedgerTime
+      summary: The nanoseconds on the ledger's clock, for the header Tidemark-Ledger-Time
+      tags: [operator]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema: { type: object, required: [ledger_time], properties: { ledger_time: { type: string } } }
         default: { $ref: '#/components/responses/Error' }
   /kill-switches/{scope}/{id}:
     put:
@@ -504,6 +541,8 @@ paths:
         - $ref: '#/components/parameters/scope'
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/KillSwitchState' } } }
@@ -518,6 +557,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Settlement' } } }
@@ -640,6 +681,20 @@ components:
       in: header
       description: A repetition with the same key gets the first result and changes nothing. Random if omitted.
       schema: { type: string, pattern: '^[A-Za-z0-9_.:-]{1,128}$' }
+    ledgerTime:
+      name: Tidemark-Ledger-Time
+      in: header
+      description: >-
+        A ledger time from before the decision. The change is rejected if another sender has since changed the same setting,
+        unless it is a block, a halt or the revocation of an exemption. Default: when the node reads the request.
+      schema: { type: string }
+    decisionOrder:
+      name: Tidemark-Decision-Order
+      in: header
+      description: >-
+        `SENDER:NUMBER`, with a number that increases with each decision. Of a user's changes with one sender, the highest
+        number stands, in whichever order they arrive.
+      schema: { type: string, pattern: '^[!-~]{1,128}:[0-9]+$' }
   responses:
     Completed:
       description: The change is in force everywhere

@@ -55,8 +55,12 @@ async function runLimitedQuery(sendQuery) {
   }
 }
 
-export function putJson(path, body, { key, decisionTime }, signal) {
-  const headers = { 'Idempotency-Key': key, ...(decisionTime && { [LEDGER_TIME_HEADER]: decisionTime }) };
+export function putJson(path, body, { key, decisionTime, decisionOrder }, signal) {
+  const headers = {
+    'Idempotency-Key': key,
+    'Tidemark-Decision-Order': decisionOrder,
+    ...(decisionTime && { [LEDGER_TIME_HEADER]: decisionTime }),
+  };
   return sendRequest(path, { method: 'PUT', body: JSON.stringify(body), signal }, headers);
 }
 

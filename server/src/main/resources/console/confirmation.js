@@ -14,18 +14,33 @@ const CONFIRM_DELAY_MS = 600;
 
 /** The request that the dialog shows. Its idempotency key makes a retry safe. */
 let shownRequest;
-/** The requests that failed while the dialog showed another one. Each is shown in turn when the dialog closes. */
-const failedRequests = [];
+/** The blocks that failed while the dialog did not show them. Each is shown in turn when the dialog closes. */
+let failedRequests = [];
+/** The latest confirmation of each kill switch. It supersedes the earlier ones, whose outcomes no longer matter. */
+const latestAttemptsByPath = new Map();
+/** The releases that failed while the dialog did not show them. A release never opens the dialog by itself. */
+const failedReleasesByPath = new Map();
+
+const getPath = ({ scope, id }) => `kill-switches/${scope}/${encodeURIComponent(id)}`;
 
 const describeRequest = ({ scope, id, engaged }) => `${engaged ? 'Block' : 'Release'} ${scope} ${id}`;
 
 const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
+
+const SENDER = generateKey();
+let decisionCount = 0;
+
+const describeFailures = (requests) => requests.map((request) => `${describeRequest(request)}: ${request.problem}.`).join(' ');
 
 /** Calls `onResult` after each request. */
 export function startConfirmationDialog(onResult) {
   findElement('#cancel').addEventListener('click', () => findElement('dialog').close());
   findElement('#confirm').addEventListener('click', () => submitKillSwitch(shownRequest).then(onResult));
   findElement('dialog').addEventListener('close', reportFailures);
+  findElement('#release-failures button').addEventListener('click', () => {
+    failedReleasesByPath.clear();
+    reportFailures();
+  });
 }
 
 export function showConfirmation({ scope, id, engaged }) {
@@ -48,15 +63,28 @@ function showRequest(request) {
 
 function reportFailures() {
   if (!findElement('dialog').open && failedRequests.length > 0) showRequest(failedRequests.shift());
-  const descriptions = failedRequests.map((request) => `${describeRequest(request)}: ${request.problem}.`);
-  setText('#confirmation-failures', descriptions.join(' '), 'critical');
+  setText('#confirmation-failures', describeFailures(failedRequests), 'critical');
+  setText('#release-failures span', describeFailures([...failedReleasesByPath.values()]), 'critical');
+  findElement('#release-failures').hidden = failedReleasesByPath.size === 0;
+}
+
+/** Returns the abort controller of a new attempt. Aborting the previous one makes a node drop it, and frees its connection. */
+function startAttempt(path) {
+  latestAttemptsByPath.get(path)?.abort();
+  latestAttemptsByPath.set(path, new AbortController());
+  failedRequests = failedRequests.filter((request) => getPath(request) !== path);
+  failedReleasesByPath.delete(path);
+  reportFailures();
+  return latestAttemptsByPath.get(path);
 }
 
 async function submitKillSwitch(request) {
-  const { scope, id, engaged, key } = request;
-  // The ledger rejects the request if it arrives after a later decision on the same kill switch.
+  const { engaged, key } = request;
+  const path = getPath(request);
+  // With these, the ledger rejects the request if it arrives after a later decision on the same kill switch.
   request.decisionTime ??= getLedgerTime();
-  const controller = new AbortController();
+  request.decisionOrder ??= `${SENDER}:${++decisionCount}`;
+  const controller = startAttempt(path);
   const startTimeMs = performance.now();
   const updateProgress = () => {
     const elapsedMs = performance.now() - startTimeMs;
@@ -69,17 +97,19 @@ async function submitKillSwitch(request) {
   setText('#confirmation-error', '');
   updateProgress();
   const timer = setInterval(updateProgress, PROGRESS_INTERVAL_MS);
-  const problem = await putJson(`kill-switches/${scope}/${encodeURIComponent(id)}`, { engaged }, request, controller.signal)
+  const problem = await putJson(path, { engaged }, request, controller.signal)
     .then((change) => (change.status === 'completed' ? checkState(request) : `Committed, but still ${change.detail}`))
     .catch((error) => describeFailure(request, error));
   clearInterval(timer);
+  if (controller !== latestAttemptsByPath.get(path)) return;
   if (request === shownRequest && findElement('dialog').open) {
     findElement('#confirm').disabled = false;
     setText('#confirmation-progress', '');
     setText('#confirmation-error', problem, 'critical');
     if (!problem) findElement('dialog').close();
   } else if (problem) {
-    failedRequests.push({ ...request, problem });
+    if (engaged) failedRequests.push({ ...request, problem });
+    else failedReleasesByPath.set(path, { ...request, problem });
     reportFailures();
   }
 }
@@ -95,7 +125,7 @@ async function checkState(request) {
 
 /** Makes the next confirmation a new decision. */
 function renewRequest(request) {
-  Object.assign(request, { key: generateKey(), decisionTime: null });
+  Object.assign(request, { key: generateKey(), decisionTime: null, decisionOrder: null });
 }
 
 function describeFailure(request, error) {

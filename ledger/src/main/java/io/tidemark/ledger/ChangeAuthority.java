@@ -104,7 +104,7 @@ final class ChangeAuthority {
             probedSettlement =
                     new ProbedSettlement(changeCount, shard.getNowNs() + PROBE_TIMEOUT_NS, request.command());
         } else if (plan != null) {
-            decisions.addDecision(request.command(), command.getChecksum(), shard.getReferenceData(), shard.getNowNs());
+            decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
             startRollout(request.key(), plan);
         }
     }
@@ -242,11 +242,7 @@ final class ChangeAuthority {
         if (plan == null) {
             review.abandonReview();
         } else {
-            decisions.addDecision(
-                    settlement.command(),
-                    ParsedCommand.computeChecksum(settlement.command()),
-                    shard.getReferenceData(),
-                    shard.getNowNs());
+            decisions.addSettlement(shard.getNowNs());
             // Recorded now, while the contracts that this settlement expires still count.
             changeLog.addRemark(probe.key, imbalance.describeContracts(shard.getReferenceData()));
             startRollout(probe.key, plan);

@@ -150,6 +150,63 @@ class ConsoleSafetyTest {
         assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess()).doesNotContain("M3");
     }
 
+    /** The requests reach the node although the console has aborted the first, as if they had waited in its sockets (B508). */
+    @ParameterizedTest
+    @CsvSource({
+        "member-release, member-kill-switch, 0",
+        "member-release, member-kill-switch, 1",
+        "member-kill-switch, member-release, 0",
+        "member-kill-switch, member-release, 1"
+    })
+    void lastOfTwoDelayedDecisionsStands(String firstButton, String lastButton, int firstArrival) throws Exception {
+        cluster.runCommand("desk", "kill-switch", "member", "M2").assertSuccess();
+        selectMember("M2");
+        browser.waitForText("#credit .title", "BLOCKED");
+        browser.evaluateCondition("""
+        const send = window.fetch;
+        window.delayedRequests = [];
+        window.responseCount = 0;
+        window.fetch = (url, options) => (options.method !== 'PUT' ? send(url, options)
+          : new Promise((resolve) => delayedRequests.push(resolve))
+            .then(() => send(url, { ...options, signal: null }))
+            .finally(() => setTimeout(() => responseCount++, 200)));
+        return true""");
+        for (String button : List.of(firstButton, lastButton)) {
+            browser.clickElement("#" + button);
+            browser.clickElement("#confirm");
+            browser.clickElement("#cancel");
+        }
+
+        int responseCount = 0;
+        for (int index : List.of(firstArrival, 1 - firstArrival)) {
+            browser.evaluateCondition("delayedRequests[" + index + "](); return true");
+            String condition = "return responseCount === " + ++responseCount;
+            TestCluster.waitUntil("the node has responded", () -> browser.evaluateCondition(condition));
+        }
+
+        assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess().contains("M2"))
+                .isEqualTo(lastButton.equals("member-kill-switch"));
+        assertThat(browser.isDisplayed("dialog")).isFalse();
+        assertThat(browser.isDisplayed("#release-failures")).isFalse();
+        cluster.runCommand("desk", "kill-switch", "member", "M2", "--release").assertSuccess();
+    }
+
+    @Test
+    void failedReleaseIsReportedWithoutReopeningItsDialog() throws Exception {
+        cluster.runCommand("desk", "kill-switch", "member", "M1").assertSuccess();
+        selectMember("M1");
+        browser.blockRequests("*/kill-switches/member/M1");
+        browser.clickElement("#member-release");
+        TestCluster.waitUntil(
+                "the dialog accepts a confirmation", () -> browser.countElements("#confirm:enabled") == 1);
+        browser.evaluateCondition(
+                "['#confirm', '#cancel'].forEach((selector) => document.querySelector(selector).click()); return true");
+
+        browser.waitForText("#release-failures", "Release member M1: The outcome is unknown");
+        assertThat(browser.isDisplayed("dialog")).isFalse();
+        cluster.runCommand("desk", "kill-switch", "member", "M1", "--release").assertSuccess();
+    }
+
     @Test
     void repeatedConfirmationReportsThatTheBlockWasReleasedSince() throws Exception {
         selectMember("M4");

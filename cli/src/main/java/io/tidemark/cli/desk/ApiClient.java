@@ -26,6 +26,7 @@ import java.net.URI;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -95,12 +96,15 @@ public final class ApiClient {
 
     /** Throws an {@link IOException} if the outcome may be unknown. Any other exception means that nothing changed. */
     public JsonNode sendChange(String method, String path, String key, Object body) throws IOException {
-        byte[] response = sendRequest(
-                method,
-                path,
-                Map.of(ChangeRoutes.KEY_HEADER, key, "Content-Type", "application/json"),
-                AdminJson.write(body));
-        return parseJson(response);
+        return sendChange(method, path, key, body, Map.of());
+    }
+
+    JsonNode sendChange(String method, String path, String key, Object body, Map<String, String> extraHeaders)
+            throws IOException {
+        Map<String, String> headers = new HashMap<>(extraHeaders);
+        headers.put(ChangeRoutes.KEY_HEADER, key);
+        headers.put("Content-Type", "application/json");
+        return parseJson(sendRequest(method, path, headers, AdminJson.write(body)));
     }
 
     byte[] readBytes(String path) throws IOException {

@@ -13,6 +13,11 @@ import tools.jackson.databind.JsonNode;
 
 /** A command that calls the API and prints the result for a person or as JSON. */
 abstract class ApiCommand implements Callable<Integer> {
+    @FunctionalInterface
+    interface ChangeRequest {
+        JsonNode sendRequest() throws IOException;
+    }
+
     @Spec
     CommandSpec spec;
 
@@ -34,14 +39,12 @@ abstract class ApiCommand implements Callable<Integer> {
      * Sends a change that applies once per {@code key}, the value of {@code keyOption}. Whenever the outcome stays unknown, also
      * because a signal ends the process, the error output names that value.
      */
-    final JsonNode sendKeyedChange(
-            ApiClient client, String method, String path, String keyOption, String key, Object body)
-            throws IOException {
+    final JsonNode sendKeyedChange(String keyOption, String key, ChangeRequest request) throws IOException {
         String advice = "the outcome is unknown; repeat the command with " + keyOption + " " + key;
         var terminationHook = new Thread(() -> System.err.println("tidemark: terminated; " + advice));
         Runtime.getRuntime().addShutdownHook(terminationHook);
         try {
-            return client.sendChange(method, path, key, body);
+            return request.sendRequest();
         } catch (IOException error) {
             throw new IOException(error.getMessage() + "; " + advice, error);
         } finally {

@@ -18,8 +18,13 @@ abstract class ChangeCommand extends ApiCommand {
             description = "The idempotency key: a repetition with it changes nothing. Default: random")
     String key = UUID.randomUUID().toString();
 
+    private final DecisionStamp decision = DecisionStamp.create();
+
     final void sendChange(ApiClient client, String method, String path, Object body) throws IOException {
-        JsonNode change = sendKeyedChange(client, method, path, "--key", ChangeRoutes.checkKey("--key", key), body);
+        JsonNode change = sendKeyedChange(
+                "--key",
+                ChangeRoutes.checkKey("--key", key),
+                () -> client.sendChange(method, path, key, body, decision.createHeaders(client)));
         String status = change.get("status").asString();
         String detail = change.get("detail").asString();
         printResult(

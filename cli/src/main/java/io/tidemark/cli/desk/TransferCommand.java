@@ -48,7 +48,8 @@ abstract class TransferCommand extends ApiCommand {
     final void sendTransfer(ApiClient client, String resource, String verb) throws IOException {
         var body = new ChangeRoutes.TransferBody(transferId, Arguments.parseDecimal("AMOUNT", amount, Money.SCALE));
         String path = ApiClient.formatPath("members", member, resource);
-        JsonNode result = sendKeyedChange(client, "POST", path, "--id", Long.toString(transferId), body);
+        String key = Long.toString(transferId);
+        JsonNode result = sendKeyedChange("--id", key, () -> client.sendChange("POST", path, key, body));
         printResult(
                 result,
                 verb + " " + Money.format(body.amount()) + " for member " + member + " (transfer id " + transferId

@@ -46,6 +46,7 @@ class TokenRepetitionTest {
     void startNode() throws IOException {
         node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", this::sendResponse);
+        LedgerTimeStub.addTo(node);
         node.start();
         var exchange = new Exchange(ReferenceData.builder()
                 .addProduct("P", "0.1", "0", 50, 20)

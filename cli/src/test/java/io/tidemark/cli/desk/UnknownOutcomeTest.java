@@ -49,6 +49,7 @@ class UnknownOutcomeTest {
     void startNode() throws IOException {
         node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", this::sendResponse);
+        LedgerTimeStub.addTo(node);
         node.start();
     }
 

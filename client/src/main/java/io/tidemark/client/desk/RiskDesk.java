@@ -9,6 +9,7 @@ import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.DecisionOrder;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GatewayActivity;
@@ -25,6 +26,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,11 @@ public final class RiskDesk extends MemberQueries {
     /** Exceeds the longest correction cycle. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
 
+    /** The process is one sender, so its calls apply in the order of their starts, through any of its clients. */
+    private static final String SENDER = UUID.randomUUID().toString();
+
+    private static final AtomicLong DECISION_COUNT = new AtomicLong();
+
     private final OperatorClient client;
 
     public RiskDesk(OperatorClient client) {
@@ -50,7 +58,8 @@ public final class RiskDesk extends MemberQueries {
 
     /** Commits {@code command} once per {@code key}, without waiting for it to be in force. */
     public Change submitCommand(String key, Command command) throws IOException {
-        return calls.callAuthority(new LedgerRequest.Submit(key, command, readLedgerTime()));
+        DecisionOrder order = createDecisionOrder();
+        return calls.callAuthority(new LedgerRequest.Submit(key, command, readLedgerTime(), order));
     }
 
     /** Returns the time against which shard 0 detects a command that a later one has overtaken. */
@@ -63,14 +72,27 @@ public final class RiskDesk extends MemberQueries {
      * cause, completed, or after {@link #COMPLETION_TIMEOUT} still in progress with the names of the awaited groups.
      */
     public Change executeCommand(String key, Command command) throws IOException {
-        return executeCommand(key, command, readLedgerTime());
+        return awaitCompletion(submitCommand(key, command));
     }
 
     /** Like {@link #executeCommand(String, Command)}, for a command that was decided at an earlier {@link #readLedgerTime}. */
     public Change executeCommand(String key, Command command, long decisionTimeNs) throws IOException {
+        return executeCommand(new LedgerRequest.Submit(key, command, decisionTimeNs, createDecisionOrder()));
+    }
+
+    /** Like {@link #executeCommand(String, Command)}, for a command that another sender has decided. */
+    public Change executeCommand(LedgerRequest.Submit request) throws IOException {
+        return awaitCompletion(calls.callAuthority(request));
+    }
+
+    private static DecisionOrder createDecisionOrder() {
+        return new DecisionOrder(SENDER, DECISION_COUNT.incrementAndGet());
+    }
+
+    private Change awaitCompletion(Change submitted) throws IOException {
         return GroupCalls.pollUntil(
-                calls.callAuthority(new LedgerRequest.Submit(key, command, decisionTimeNs)),
-                () -> getChange(key),
+                submitted,
+                () -> getChange(submitted.key()),
                 change -> change.status() != Change.Status.IN_PROGRESS,
                 COMPLETION_TIMEOUT);
     }

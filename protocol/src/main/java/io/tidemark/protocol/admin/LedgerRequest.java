@@ -42,12 +42,20 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
      * Applies {@code command} once per {@code key}, at {@link #AUTHORITY_SHARD}. Poll {@link GetChange} while the result
      * is in progress.
      *
-     * @param decisionTimeNs a result of {@link GetLedgerTime}. A command that arrives late is rejected if another has changed the same setting since then
+     * @param decisionTimeNs a result of {@link GetLedgerTime}. A command that arrives late is rejected if another has changed the same setting since then,
+     *     unless it stops trading
+     * @param decisionOrder a command is rejected if a later one of the same sender has changed the same setting
      */
     record Submit(
             String key,
             Command command,
-            @JsonInclude(Include.NON_NULL) @Nullable Long decisionTimeNs) implements LedgerRequest<Change> {
+            @JsonInclude(Include.NON_NULL) @Nullable Long decisionTimeNs,
+            @JsonInclude(Include.NON_NULL) @Nullable DecisionOrder decisionOrder)
+            implements LedgerRequest<Change> {
+        public Submit(String key, Command command, @Nullable Long decisionTimeNs) {
+            this(key, command, decisionTimeNs, /* decisionOrder= */ null);
+        }
+
         public Submit(String key, Command command) {
             this(key, command, /* decisionTimeNs= */ null);
         }

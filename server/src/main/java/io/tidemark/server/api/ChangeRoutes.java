@@ -10,9 +10,11 @@ import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.DecisionOrder;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.admin.FixedPoint.Rate;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
@@ -30,8 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** The operations that change the exchange. The records are their bodies, which JSON parsing needs to be public. */
 public final class ChangeRoutes {
     public static final String KEY_HEADER = "Idempotency-Key";
+    public static final String LEDGER_TIME_HEADER = "Tidemark-Ledger-Time";
+    public static final String DECISION_ORDER_HEADER = "Tidemark-Decision-Order";
 
-    static final String LEDGER_TIME_HEADER = "Tidemark-Ledger-Time";
     private static final int HTTP_UNPROCESSABLE = 422;
 
     /** {@code transferId} is the idempotency key, in the same space as the ids of the binary protocol. */
@@ -78,6 +81,8 @@ public final class ChangeRoutes {
 
     static void addRoutes(ApiRouter api) {
         api.addUrgentChange("PUT", "/kill-switches/{scope}/{id}", Access.OPERATOR, ChangeRoutes::setKillSwitch);
+        // A kill switch may follow this query, so it has no concurrency limit either.
+        api.addUrgentChange("GET", "/ledger-time", Access.OPERATOR, ChangeRoutes::readLedgerTime);
         api.addChange("POST", "/members/{member}/deposits", call -> transferFunds(call, TransferType.DEPOSIT));
         api.addChange("POST", "/members/{member}/withdrawals", call -> transferFunds(call, TransferType.WITHDRAW));
         api.addChange("PUT", "/contracts/{contract}/mark", ChangeRoutes::setMark);
@@ -94,6 +99,11 @@ public final class ChangeRoutes {
         api.addChange("POST", "/accounts", ChangeRoutes::addAccounts);
         api.addChange("POST", "/settlements", ChangeRoutes::settleDay);
         api.addChange("POST", "/settlements/dry-run", ChangeRoutes::previewSettlement);
+    }
+
+    private static Response readLedgerTime(ApiCall call) throws IOException {
+        return Response.createJson(
+                HTTP_OK, Map.of("ledger_time", Long.toString(call.getDesk().readLedgerTime())));
     }
 
     private static Response setKillSwitch(ApiCall call) throws IOException {
@@ -184,11 +194,14 @@ public final class ChangeRoutes {
     static Response executeCommand(ApiCall call, Command command) throws IOException {
         String key = getKey(call);
         Optional<Long> requestedTimeNs = call.parseHeader(LEDGER_TIME_HEADER, ApiCall::parseInteger);
+        DecisionOrder order =
+                call.parseHeader(DECISION_ORDER_HEADER, DecisionOrder::parse).orElse(null);
         long decisionTimeNs = requestedTimeNs.isPresent()
                 ? requestedTimeNs.get()
                 : call.getDesk().readLedgerTime();
         // The connection reveals a delay up to here, and the time any later one.
-        Change change = call.getDeskUnlessAbandoned().executeCommand(key, command, decisionTimeNs);
+        Change change = call.getDeskUnlessAbandoned()
+                .executeCommand(new LedgerRequest.Submit(key, command, decisionTimeNs, order));
         return switch (change.status()) {
             case COMPLETED -> Response.createJson(HTTP_OK, change);
             case IN_PROGRESS ->
