@@ -721,6 +721,15 @@ components:
       properties:
         error: { type: string }
         reason: { type: string }
+        repetition: { $ref: '#/components/schemas/Repetition' }
+    Repetition:
+      description: Only in the response to a request whose key or `transfer_id` was already used. The rest is the first request's result.
+      type: object
+      additionalProperties: false
+      required: [first_time_us, superseded]
+      properties:
+        first_time_us: { type: [integer, 'null'], format: int64, description: Unix time. Null for a transfer from before release 0.5.0 }
+        superseded: { type: boolean, description: Whether a later command has changed the same setting }
     User:
       type: object
       additionalProperties: false
@@ -896,6 +905,7 @@ components:
         description: { type: string }
         status: { type: string, enum: [in_progress, completed, rejected] }
         detail: { type: string }
+        repetition: { $ref: '#/components/schemas/Repetition' }
     LatencyBucket:
       description: Accepted orders between the previous bound and this one, since the leader's process started.
       type: object
@@ -934,6 +944,7 @@ components:
       properties:
         transfer_id: { type: integer, format: int64 }
         amount: { $ref: '#/components/schemas/Money' }
+        repetition: { $ref: '#/components/schemas/Repetition', readOnly: true }
     NewAccount:
       type: object
       additionalProperties: false

@@ -1,7 +1,8 @@
 // The dialog that confirms a kill switch, sends it, and shows its progress.
 
-import { ApiError, getJson, getLedgerTime, putJson } from './api.js';
+import { ApiError, getLedgerTime, putJson } from './api.js';
 import { findElement, setText } from './dom.js';
+import { formatTime } from './numbers.js';
 import { recentChanges } from './state.js';
 
 /** The outcome is reported as unknown if the change is not seen as committed within this time. */
@@ -98,15 +99,15 @@ async function submitKillSwitch(request) {
   updateProgress();
   const timer = setInterval(updateProgress, PROGRESS_INTERVAL_MS);
   const problem = await putJson(path, { engaged }, request, controller.signal)
-    .then((change) => (change.status === 'completed' ? checkState(request) : `Committed, but still ${change.detail}`))
+    .then((change) => describeOutcome(request, change))
     .catch((error) => describeFailure(request, error));
   clearInterval(timer);
   if (controller !== latestAttemptsByPath.get(path)) return;
   if (request === shownRequest && findElement('dialog').open) {
-    findElement('#confirm').disabled = false;
-    setText('#confirmation-progress', '');
+    findElement('#confirm').disabled = !problem;
+    setText('#confirmation-progress', problem ? '' : request.repetitionText ?? '');
     setText('#confirmation-error', problem, 'critical');
-    if (!problem) findElement('dialog').close();
+    if (!problem && !request.repetitionText) findElement('dialog').close();
   } else if (problem) {
     if (engaged) failedRequests.push({ ...request, problem });
     else failedReleasesByPath.set(path, { ...request, problem });
@@ -114,13 +115,15 @@ async function submitKillSwitch(request) {
   }
 }
 
-/** A repeated key gets its first result, even if somebody has reversed the change since. Returns the problem, or ''. */
-async function checkState(request) {
-  const { rows } = await getJson('kill-switches');
-  const isBlocked = rows.some(({ scope, id }) => scope === request.scope && id === request.id);
-  if (isBlocked === request.engaged) return '';
-  renewRequest(request);
-  return `It was applied, but has been reversed since: the ${request.scope} is ${isBlocked ? 'blocked' : 'not blocked'}`;
+/** Returns the problem, or ''. A repeated key gets its first result, even if somebody has reversed the change since. */
+function describeOutcome(request, { status, detail, repetition }) {
+  request.repetitionText = repetition
+    && `This was a repetition, which changed nothing. The first request applied at ${formatTime(repetition.first_time_us)} UTC`;
+  if (repetition?.superseded) {
+    renewRequest(request);
+    return `${request.repetitionText}, but has been reversed since: the ${request.scope} is ${request.engaged ? 'not blocked' : 'blocked'}`;
+  }
+  return status === 'completed' ? '' : `Committed, but still ${detail}`;
 }
 
 /** Makes the next confirmation a new decision. */

@@ -5,6 +5,8 @@ import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.TransferRecord;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.IOException;
@@ -20,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 public final class OperatorClient implements AdminCaller, AutoCloseable {
     /** How long the ledger may wait for the holders of a member's slices before it answers a withdrawal. */
     private static final Duration RECALL_TIMEOUT = Duration.ofSeconds(30);
+
+    private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(10);
 
     private final DirectoryCache directory;
     private final ClientAgent agent;
@@ -49,10 +53,22 @@ public final class OperatorClient implements AdminCaller, AutoCloseable {
     public CompletableFuture<Reason> transferFunds(
             TransferType type, String memberName, long transferId, long amountCents) {
         int member = directory.resolveMember(memberName).index();
-        int group = getLayout().getShardGroup(getLayout().getOwnerShard(member));
+        int group = getShardGroup(member);
         Duration extraTimeout = type == TransferType.WITHDRAW ? RECALL_TIMEOUT : Duration.ZERO;
         return agent.submitCommand(
                 group, extraTimeout, core -> core.sendTransfer(group, type, member, transferId, amountCents));
+    }
+
+    /** Tells whether {@code transferId} is used, and when that transfer was decided. */
+    public CompletableFuture<TransferRecord> getTransfer(String member, long transferId) {
+        return call(
+                getShardGroup(directory.resolveMember(member).index()),
+                new LedgerRequest.GetTransfer(member, transferId),
+                QUERY_TIMEOUT);
+    }
+
+    private int getShardGroup(int member) {
+        return getLayout().getShardGroup(getLayout().getOwnerShard(member));
     }
 
     /** A price outside the daily limits gives {@code PRICE_LIMIT}. The risk desk's {@code SetMark} command can allow it. */

@@ -158,6 +158,10 @@ final class ChangeAuthority {
                 .orElseThrow();
     }
 
+    boolean isSuperseded(Command command) {
+        return decisions.isOverwritten(command, shard.getReferenceData());
+    }
+
     long getNextDeadlineNs() {
         return probedSettlement == null ? StateMachine.NO_DEADLINE : probedSettlement.deadlineNs();
     }

@@ -17,6 +17,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.GroupView;
@@ -28,6 +29,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.admin.TokenRegistry;
+import io.tidemark.protocol.admin.TransferRecord;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
@@ -559,6 +561,16 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                                     + shard.index);
         }
         return change;
+    }
+
+    @Override
+    public boolean isSuperseded(Command command) {
+        return authority.isSuperseded(command);
+    }
+
+    @Override
+    public TransferRecord getTransfer(LedgerRequest.GetTransfer query) {
+        return transfers.describeTransfer(shard.getReferenceData().requireMember(query.member()), query.transferId());
     }
 
     @Override

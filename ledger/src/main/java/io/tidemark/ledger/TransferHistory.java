@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class TransferHistory {
     static final int MAX_TRANSFER_COUNT = 20_000;
 
+    /** The time of a transfer from before release 0.5.0. */
+    static final long UNKNOWN_TIME = 0;
+
     /** {@code reason} is {@code NONE} if the money moved. */
-    record Outcome(TransferRequest request, Reason reason) {}
+    record Outcome(TransferRequest request, Reason reason, long timeUs) {}
 
     private final NavigableMap<Long, Outcome> outcomesById = new TreeMap<>();
     private long largestEvictedId;
@@ -31,8 +34,8 @@ final class TransferHistory {
         return transferId <= largestEvictedId;
     }
 
-    void addOutcome(TransferRequest request, Reason reason) {
-        outcomesById.put(request.transferId(), new Outcome(request, reason));
+    void addOutcome(TransferRequest request, Reason reason, long timeUs) {
+        outcomesById.put(request.transferId(), new Outcome(request, reason, timeUs));
         if (outcomesById.size() > MAX_TRANSFER_COUNT) {
             largestEvictedId =
                     Math.max(largestEvictedId, outcomesById.pollFirstEntry().getKey());
@@ -44,11 +47,14 @@ final class TransferHistory {
         Snapshots.writeEach(output, outcomesById.values(), outcome -> {
             outcome.request().writeSnapshot(output);
             output.writeShort(outcome.reason().value());
+            output.writeLong(outcome.timeUs());
         });
     }
 
     void readSnapshot(DataInput input) throws IOException {
         largestEvictedId = input.readLong();
-        Snapshots.readEach(input, () -> addOutcome(TransferRequest.readSnapshot(input), Reason.get(input.readShort())));
+        Snapshots.readEach(
+                input,
+                () -> addOutcome(TransferRequest.readSnapshot(input), Reason.get(input.readShort()), input.readLong()));
     }
 }

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.admin.TransferRecord;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -93,6 +94,15 @@ final class Transfers {
         return queue != null && queue.stream().anyMatch(withdrawal -> withdrawal.request.transferId() == transferId);
     }
 
+    TransferRecord describeTransfer(int member, long transferId) {
+        TransferHistory history = historiesByMember.get(member);
+        TransferHistory.Outcome outcome = history == null ? null : history.findOutcome(transferId);
+        if (outcome == null) {
+            return new TransferRecord(isWithdrawalPending(member, transferId), null);
+        }
+        return new TransferRecord(true, outcome.timeUs() == TransferHistory.UNKNOWN_TIME ? null : outcome.timeUs());
+    }
+
     long getNextDeadlineNs() {
         long deadlineNs = StateMachine.NO_DEADLINE;
         for (Deque<Withdrawal> queue : withdrawalsByMember.values()) {
@@ -181,7 +191,7 @@ final class Transfers {
             shard.getCounter(LedgerCounter.WITHDRAWALS_TOTAL).increment();
         }
         monitor.onFiguresChanged(member);
-        getHistory(member.index).addOutcome(request, reason);
+        getHistory(member.index).addOutcome(request, reason, shard.getWallTimeUs());
         changeLog.addTransfer(actor, request, reason);
         if (reason == Reason.NONE) {
             appliedListener.accept(request);

@@ -133,7 +133,7 @@ class TransferTest {
         TransferHistory history = new TransferHistory();
 
         for (long id = TransferHistory.MAX_TRANSFER_COUNT + 10; id >= 10; id--) {
-            history.addOutcome(new TransferRequest(SMALL, id, TransferType.DEPOSIT, 1), Reason.NONE);
+            history.addOutcome(new TransferRequest(SMALL, id, TransferType.DEPOSIT, 1), Reason.NONE, id);
         }
 
         assertThat(history.findOutcome(10)).isNull();

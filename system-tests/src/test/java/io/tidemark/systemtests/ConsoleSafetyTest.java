@@ -229,6 +229,7 @@ class ConsoleSafetyTest {
         browser.clickElement("#confirm");
 
         browser.waitForText("#confirmation-error", "the member is not blocked");
+        assertThat(browser.getText("#confirmation-error")).containsPattern("repetition.* applied at [0-9 :-]+ UTC");
     }
 
     @Test

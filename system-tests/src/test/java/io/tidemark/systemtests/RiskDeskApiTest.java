@@ -27,6 +27,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -49,6 +50,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The API and the commands on top of it. Each test changes its own members, so that they share one cluster. */
 class RiskDeskApiTest {
@@ -148,7 +150,10 @@ class RiskDeskApiTest {
                     .withKey("size-1");
             client.expectStatus(200, "POST", "/members/FUNDED/deposits", "{'transfer_id':1,'amount':'10.50'}");
             client.expectStatus(200, "POST", "/members/FUNDED/withdrawals", "{'transfer_id':2,'amount':'0.25'}");
-            changes.add(client.expectStatus(200, "PUT", "/products/X/max-order-quantity", "{'quantity':500}"));
+            var change =
+                    (ObjectNode) client.expectStatus(200, "PUT", "/products/X/max-order-quantity", "{'quantity':500}");
+            assertThat(change.remove("repetition") != null).isEqualTo(node != 0);
+            changes.add(change);
         }
         operator.expectStatus(422, "POST", "/members/FUNDED/deposits", "{'transfer_id':1,'amount':'11'}");
         operator.withKey("size-1").expectStatus(400, "PUT", "/products/X/max-order-quantity", "{'quantity':1}");
@@ -160,6 +165,48 @@ class RiskDeskApiTest {
                         .asInt())
                 .isEqualTo(500);
         assertThat(readPages("/changes?limit=2&", "key")).containsSubsequence("size-1", "2", "1");
+    }
+
+    @Test
+    void repeatedCommandSaysWhenTheFirstAppliedAndFailsOnceThatIsReversed() throws Exception {
+        Object[] block = {"desk", "kill-switch", "group", "G7", "--key", "block-7"};
+        assertThat(cluster.runCommand(block).assertSuccess()).doesNotContain("repetition");
+        long timeUs = operator.readJson("/changes/block-7").get("time_us").asLong();
+        String time = Instant.ofEpochSecond(timeUs / 1_000_000).toString();
+        assertThat(cluster.runCommand(block).assertSuccess()).contains("repetition", time);
+
+        cluster.runCommand("desk", "kill-switch", "group", "G7", "--release").assertSuccess();
+        CommandResult result = cluster.runCommand(block);
+
+        assertThat(result.exitCode()).isOne();
+        assertThat(result.output()).contains("repetition", time);
+        assertThat(result.errorOutput()).contains("no longer in force");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "deposit, deposits, 71, 5, 200",
+        "withdraw, withdrawals, 72, 5, 200",
+        "withdraw, withdrawals, 73, 9999999, 422"
+    })
+    void repeatedTransferSaysWhenTheFirstWasDecided(String command, String resource, long id, String amount, int status)
+            throws Exception {
+        String path = "/members/FIRST/" + resource;
+        String body = "{'transfer_id':" + id + ",'amount':'" + amount + "'}";
+        long startUs = 1_000 * System.currentTimeMillis();
+        assertThat(operator.expectStatus(status, "POST", path, body).has("repetition"))
+                .isFalse();
+        long endUs = 1_000 * (System.currentTimeMillis() + 1);
+
+        long timeUs = operator.expectStatus(status, "POST", path, body)
+                .at("/repetition/first_time_us")
+                .asLong();
+        CommandResult result = cluster.runCommand("desk", command, "FIRST", amount, "--id", id);
+
+        assertThat(timeUs).isBetween(startUs, endUs);
+        assertThat(result.output() + result.errorOutput())
+                .contains(
+                        "repetition", Instant.ofEpochSecond(timeUs / 1_000_000).toString());
     }
 
     @Test

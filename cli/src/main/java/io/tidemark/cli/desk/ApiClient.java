@@ -188,7 +188,8 @@ public final class ApiClient {
         String message = (status == HTTP_UNAUTHORIZED ? "the token is invalid: " : "") + "HTTP status " + status;
         try (InputStream input = connection.getErrorStream()) {
             if (input != null && "application/json".equals(connection.getContentType())) {
-                message = parseJson(input.readAllBytes()).path("error").asString(message);
+                JsonNode error = parseJson(input.readAllBytes());
+                message = Repetitions.formatPrefix(error) + error.path("error").asString(message);
             }
         }
         if (status >= HTTP_INTERNAL_ERROR) {

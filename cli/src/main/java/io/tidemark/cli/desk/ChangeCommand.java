@@ -1,5 +1,6 @@
 package io.tidemark.cli.desk;
 
+import io.tidemark.cli.CommandFailedException;
 import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
 import java.util.UUID;
@@ -28,7 +29,13 @@ abstract class ChangeCommand extends ApiCommand {
         String status = change.get("status").asString();
         String detail = change.get("detail").asString();
         printResult(
-                change, abbreviateDescription(change) + ": " + status + (detail.isEmpty() ? "" : " (" + detail + ")"));
+                change,
+                Repetitions.formatPrefix(change) + abbreviateDescription(change) + ": " + status
+                        + (detail.isEmpty() ? "" : " (" + detail + ")"));
+        if (Repetitions.isSuperseded(change)) {
+            throw new CommandFailedException(
+                    "the change is no longer in force, because a later command has changed the same setting; to make it again, omit --key");
+        }
         if (!status.equals("completed")) {
             throw new IOException(
                     "the change is committed but not yet in force everywhere; to wait again, repeat the command with --key "

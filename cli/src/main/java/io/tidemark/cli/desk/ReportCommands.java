@@ -9,12 +9,10 @@ import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Page;
 import java.io.IOException;
 import java.net.URI;
-import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -210,9 +208,7 @@ final class ReportCommands {
         }
 
         private static String formatTime(JsonNode change) {
-            return Instant.ofEpochSecond(TimeUnit.MICROSECONDS.toSeconds(
-                            change.get("time_us").asLong()))
-                    .toString();
+            return Repetitions.formatTime(change.get("time_us").asLong());
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.cli.desk;
 import io.tidemark.protocol.Money;
 import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
@@ -52,7 +53,10 @@ abstract class TransferCommand extends ApiCommand {
         JsonNode result = sendKeyedChange("--id", key, () -> client.sendChange("POST", path, key, body));
         printResult(
                 result,
-                verb + " " + Money.format(body.amount()) + " for member " + member + " (transfer id " + transferId
+                (Repetitions.isRepetition(result)
+                                ? Repetitions.formatPrefix(result) + verb.toLowerCase(Locale.ROOT)
+                                : verb)
+                        + " " + Money.format(body.amount()) + " for member " + member + " (transfer id " + transferId
                         + ")");
     }
 }

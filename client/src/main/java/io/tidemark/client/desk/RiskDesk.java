@@ -18,6 +18,8 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.admin.TransferRecord;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.IOException;
@@ -111,6 +113,25 @@ public final class RiskDesk extends MemberQueries {
 
     public Change getChange(String key) throws IOException {
         return calls.callAuthority(new LedgerRequest.GetChange(key));
+    }
+
+    /** Returns whether a command was submitted with {@code key}, so that the next one would be a repetition. */
+    public boolean isKeyUsed(String key) throws IOException {
+        try {
+            getChange(key);
+            return true;
+        } catch (InvalidInputException unknownKey) {
+            return false;
+        }
+    }
+
+    /** Returns whether a different command has since changed what the completed {@code command} set. */
+    public boolean isSuperseded(Command command) throws IOException {
+        return calls.callAuthority(new LedgerRequest.IsSuperseded(command));
+    }
+
+    public TransferRecord getTransfer(String member, long transferId) throws IOException {
+        return GroupCalls.awaitResult(client.getTransfer(member, transferId));
     }
 
     /**

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -62,6 +63,16 @@ public final class RecentDecisions {
                         + " since this one was decided; if it is still right, make the change again");
             }
         }
+    }
+
+    /** Returns whether the latest change of one of the settings of {@code command} was a different command. */
+    public boolean isOverwritten(Command command, ReferenceData referenceData) {
+        return listSettings(command, referenceData).stream()
+                .map(decisionsBySetting::get)
+                .filter(Objects::nonNull)
+                .map(Decision::checksum)
+                .distinct()
+                .anyMatch(checksum -> checksum != ParsedCommand.computeChecksum(command));
     }
 
     /** Records a command that takes effect, other than a settlement. */

@@ -53,6 +53,10 @@ public interface GroupView {
 
         Change getChange(String key);
 
+        boolean isSuperseded(Command command);
+
+        TransferRecord getTransfer(LedgerRequest.GetTransfer query);
+
         List<Change> listChanges(LedgerRequest.ListChanges query);
 
         Page<LedgerFunds> listFunds(LedgerRequest.ListFunds query);

@@ -86,6 +86,22 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Returns whether a different command has changed a setting of {@code command} last. */
+    record IsSuperseded(Command command) implements LedgerRequest<Boolean> {
+        @Override
+        public Boolean readFrom(LedgerView ledger) {
+            return ledger.isSuperseded(command);
+        }
+    }
+
+    /** Goes to the shard of {@code member}. */
+    record GetTransfer(String member, long transferId) implements LedgerRequest<TransferRecord> {
+        @Override
+        public TransferRecord readFrom(LedgerView ledger) {
+            return ledger.getTransfer(this);
+        }
+    }
+
     /** Lists the shard's commands and transfers with a time before {@code beforeTimeUs}, newest first. */
     record ListChanges(long beforeTimeUs, int maxCount) implements LedgerRequest<List<Change>> {
         public ListChanges {

@@ -3,6 +3,8 @@ package io.tidemark.server.api;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tidemark.client.desk.ClusterPage;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Codes;
@@ -76,6 +78,11 @@ public final class ChangeRoutes {
                     expiries);
         }
     }
+
+    /** Only a transfer has a {@code reason}. */
+    record Rejection(
+            String error,
+            @JsonInclude(Include.NON_NULL) @Nullable String reason) {}
 
     private ChangeRoutes() {}
 
@@ -180,15 +187,25 @@ public final class ChangeRoutes {
         if (body.amount() <= 0) {
             throw new InvalidInputException("amount " + Money.format(body.amount()) + " must be positive");
         }
+        boolean isRepetition =
+                call.getDesk().getTransfer(call.getMember(), body.transferId()).isUsed();
         Reason reason =
                 call.getDeskUnlessAbandoned().transferFunds(type, call.getMember(), body.transferId(), body.amount());
+        // The time is read afterwards, because the first request may have been pending.
+        Repetition repetition = isRepetition && reason != Reason.DUPLICATE_TRANSFER_ID
+                ? new Repetition(
+                        call.getDesk()
+                                .getTransfer(call.getMember(), body.transferId())
+                                .timeUs(),
+                        /* superseded= */ false)
+                : null;
         if (reason == Reason.NONE) {
-            return Response.createJson(HTTP_OK, body);
+            return Repetition.createResponse(HTTP_OK, body, repetition);
         }
         String code = Codes.getCode(reason);
         String message = "transfer_id " + body.transferId() + " with amount " + Money.format(body.amount())
                 + " is rejected: " + code;
-        return Response.createJson(HTTP_UNPROCESSABLE, Map.of("error", message, "reason", code));
+        return Repetition.createResponse(HTTP_UNPROCESSABLE, new Rejection(message, code), repetition);
     }
 
     static Response executeCommand(ApiCall call, Command command) throws IOException {
@@ -199,15 +216,24 @@ public final class ChangeRoutes {
         long decisionTimeNs = requestedTimeNs.isPresent()
                 ? requestedTimeNs.get()
                 : call.getDesk().readLedgerTime();
+        boolean isRepetition =
+                call.request().findHeader(KEY_HEADER) != null && call.getDesk().isKeyUsed(key);
         // The connection reveals a delay up to here, and the time any later one.
         Change change = call.getDeskUnlessAbandoned()
                 .executeCommand(new LedgerRequest.Submit(key, command, decisionTimeNs, order));
+        Repetition repetition = isRepetition
+                ? new Repetition(
+                        change.timeUs(),
+                        change.status() != Change.Status.REJECTED
+                                && call.getDesk().isSuperseded(command))
+                : null;
         return switch (change.status()) {
-            case COMPLETED -> Response.createJson(HTTP_OK, change);
+            case COMPLETED -> Repetition.createResponse(HTTP_OK, change, repetition);
             case IN_PROGRESS ->
-                Response.createJson(HTTP_ACCEPTED, change)
+                Repetition.createResponse(HTTP_ACCEPTED, change, repetition)
                         .withHeader("Location", ApiRouter.PREFIX + "/changes/" + change.key());
-            case REJECTED -> Response.createError(HTTP_UNPROCESSABLE, change.detail());
+            case REJECTED ->
+                Repetition.createResponse(HTTP_UNPROCESSABLE, new Rejection(change.detail(), null), repetition);
         };
     }
 
