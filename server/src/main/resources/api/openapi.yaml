@@ -498,6 +498,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/limitScope'
         - $ref: '#/components/parameters/limitOwner'
+        - $ref: '#/components/parameters/partial'
         - $ref: '#/components/parameters/limit'
       responses:
         '200':
@@ -600,6 +601,7 @@ paths:
       summary: Commands and transfers, newest first
       tags: [read_only]
       parameters:
+        - $ref: '#/components/parameters/partial'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
@@ -626,6 +628,8 @@ paths:
       operationId: getMemberOverview
       summary: All members' figures as of their latest correction, cached for 1 s
       tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/partial'
       responses:
         '200':
           description: Success
@@ -670,7 +674,7 @@ components:
     partial:
       name: partial
       in: query
-      description: Skips an unreachable gateway and names it in `unreachable_groups`, instead of failing with status 503
+      description: Skips an unreachable gateway or shard and names it in `unreachable_groups`, instead of failing with status 503
       schema: { type: boolean, default: false }
     format: { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
@@ -1121,6 +1125,7 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/Limit' } }
         next_cursor: { type: [string, 'null'] }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     KillSwitchPage:
       type: object
       additionalProperties: false
@@ -1235,6 +1240,7 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/Change' } }
         next_cursor: { type: [string, 'null'] }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     MemberOverview:
       type: object
       additionalProperties: false
@@ -1242,6 +1248,7 @@ components:
       properties:
         time_us: { type: integer, format: int64 }
         rows: { type: array, items: { $ref: '#/components/schemas/Member' } }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     GatewayOverview:
       type: object
       additionalProperties: false

@@ -27,7 +27,7 @@ const KILL_SWITCH_COLUMNS = [
 
 export function startControlPanels() {
   const refreshKillSwitches = startPolling('kill-switches', (call) => getJson('kill-switches', call), renderKillSwitches);
-  const refreshChanges = startPolling('changes', (call) => getJson(`changes?limit=${CHANGE_COUNT}`, call), renderChanges);
+  const refreshChanges = startPolling('changes', (call) => getJson(`changes?limit=${CHANGE_COUNT}&partial=true`, call), renderChanges);
   startConfirmationDialog(() => {
     refreshKillSwitches();
     refreshChanges();

@@ -58,16 +58,20 @@ function renderFigures(figures) {
   );
 }
 
+const describeFrozen = (figures, reportedAmount) => (figures.frozen === reportedAmount ? 'Frozen' : 'Frozen, incl. in doubt');
+
 function renderParts({ figures, pool, holdings }) {
   const parts = [
     ['collected', 'Collected', figures.collected],
     ...HOLDING_PARTS.map((part) => [part, HOLDING_LABELS[part], sumMoney(holdings.map((holding) => holding[part]))]),
     ['pool', 'Ledger pool', pool],
   ];
+  // The member's frozen margin includes what is in doubt at gateways. The bar shows each amount once.
+  const legend = parts.map((row) => (row[0] === 'frozen' ? ['frozen', describeFrozen(figures, row[2]), figures.frozen] : row));
   findElement('#credit-bar').replaceChildren(
     createBar(parts.map(([part, , amount]) => [part, computeRatio(amount, figures.recorded_equity)])));
   findElement('#credit-parts').replaceChildren(
-    ...parts.map(([part, label, amount]) => createFigure(label, amount, { labelClass: `legend ${part}` })));
+    ...legend.map(([part, label, amount]) => createFigure(label, amount, { labelClass: `legend ${part}` })));
 }
 
 function renderHoldings(holdings, emptyText) {

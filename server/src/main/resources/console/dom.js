@@ -46,6 +46,8 @@ export function renderTable(selector, columns, rows, { emptyText, getKey, getRow
   // A touch screen leaves :hover on the element that was last tapped.
   const isInUse = body.querySelector(':focus-visible') || (matchMedia('(hover: hover)').matches && body.matches(':hover'));
   updateRows(body, rowElements, Boolean(getKey && isInUse));
+  const isUnsorted = rowElements.some((row, index) => row.dataset.key !== body.rows[index].dataset.key);
+  findElement(selector).classList.toggle('unsorted', isUnsorted);
 }
 
 function updateRows(body, nextRows, keepsOrder) {

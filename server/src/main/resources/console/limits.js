@@ -1,4 +1,4 @@
-// The most used position limits. Ranking them all takes many queries, so this panel refreshes slowly.
+// The most used position limits. Ranking them all takes many queries, so the longer it takes, the less often this panel refreshes.
 
 import { getJson } from './api.js';
 import { createBar, createElement, findElement, renderTable } from './dom.js';
@@ -7,7 +7,7 @@ import { startPolling } from './polling.js';
 import { selectedMember, settingsVersion } from './state.js';
 
 const ROW_COUNT = 20;
-const POLLING_OPTIONS = { intervalMs: 20_000, staleTimeoutMs: 5000, version: settingsVersion };
+const POLLING_OPTIONS = { intervalFactor: 10, staleTimeoutMs: 5000, version: settingsVersion };
 
 const getUsage = (row) => computeRatio(row.held + row.working, row.limit);
 
@@ -25,7 +25,7 @@ export function startLimitPanel() {
   const filter = findElement('#limit-filter');
   const loadLimits = (call) => {
     const owner = filter.checked && selectedMember.value ? { scope: 'member', id: selectedMember.value } : {};
-    return getJson(`limits?${new URLSearchParams({ limit: ROW_COUNT, ...owner })}`, call);
+    return getJson(`limits?${new URLSearchParams({ limit: ROW_COUNT, partial: true, ...owner })}`, call);
   };
   const refreshLimits = startPolling('limits', loadLimits, renderLimits, POLLING_OPTIONS);
   filter.addEventListener('change', refreshLimits);

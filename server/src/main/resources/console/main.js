@@ -6,6 +6,7 @@ import { findElement, setText } from './dom.js';
 import { startLimitPanel } from './limits.js';
 import { startMemberPanel } from './members.js';
 import { startNodePanel } from './nodes.js';
+import { abbreviateList } from './numbers.js';
 import { startPolling } from './polling.js';
 import { settingsVersion } from './state.js';
 
@@ -37,8 +38,14 @@ function showConsole(user) {
   startActivityPanels();
   startNodePanel();
   startControlPanels();
-  const renderTradingDay = (exchange) => setText('#trading-day', `Trading day ${exchange.trading_day}`);
-  startPolling('exchange', (call) => getJson('exchange', call), renderTradingDay, { intervalMs: TRADING_DAY_INTERVAL_MS, version: settingsVersion });
+  startPolling('exchange', (call) => getJson('exchange', call), renderExchange, { intervalMs: TRADING_DAY_INTERVAL_MS, version: settingsVersion });
+}
+
+function renderExchange({ trading_day, market_halted, products }) {
+  setText('#trading-day', `Trading day ${trading_day}`);
+  const haltedNames = [...(market_halted ? ['whole market'] : []), ...products.filter((row) => row.halted).map((row) => row.product)];
+  setText('#halts', `Halted: ${abbreviateList(haltedNames)}`, 'badge critical');
+  Object.assign(findElement('#halts'), { hidden: haltedNames.length === 0, title: haltedNames.join(', ') });
 }
 
 findElement('#sign-in').addEventListener('submit', (event) => {

@@ -5,6 +5,7 @@ import { createBar, createElement, findElement, renderTable, setText } from './d
 import { abbreviateMoney, computeRatio, computeSum, formatUsage, getSeverity } from './numbers.js';
 import { startPolling } from './polling.js';
 import { blockedMembers, selectedMember } from './state.js';
+import { describeAge } from './status.js';
 
 const getCommitted = (member) => Number(member.frozen) + Number(member.collected);
 const hasMarginCall = (member) => Number(member.margin_call) > 0;
@@ -29,10 +30,15 @@ export function startMemberPanel() {
     const name = event.target.closest('tbody tr')?.dataset.key;
     if (name) selectedMember.value = name;
   });
+  // Sorting resumes as soon as the rows are no longer in use.
+  for (const type of ['pointerleave', 'focusout']) findElement('#members table').addEventListener(type, () => setTimeout(renderMembers));
   selectedMember.addListener(renderMembers);
   blockedMembers.addListener(renderMembers);
-  startPolling('members', (call) => getJson('overview/members', call), ({ rows }) => {
-    members = rows.sort((first, second) =>
+  startPolling('members', (call) => getJson('overview/members?partial=true', call), (overview, readTimeMs) => {
+    // The members of a shard that is down keep their last figures.
+    const keptMembers = overview.unreachable_groups.length > 0 ? members.map((row) => ({ ...row, isStale: true })) : [];
+    const rows = [...keptMembers, ...overview.rows.map((row) => ({ ...row, readTimeMs }))];
+    members = [...new Map(rows.map((row) => [row.member, row])).values()].sort((first, second) =>
       second.margin_call - first.margin_call || getUtilization(second) - getUtilization(first));
     selectedMember.value ??= members.toSorted((first, second) => second.frozen - first.frozen)[0]?.member ?? null;
     renderMembers();
@@ -40,9 +46,10 @@ export function startMemberPanel() {
   });
 }
 
-function createName({ member }) {
+function createName({ member, isStale, readTimeMs }) {
   const badge = blockedMembers.value.has(member) ? createElement('span', 'badge critical', 'BLOCKED') : '';
-  return createElement('span', '', createElement('button', '', member), badge);
+  const age = isStale && describeAge(readTimeMs);
+  return createElement('span', '', createElement('button', '', member), badge, age ? createElement('span', 'badge warning', age) : '');
 }
 
 /** A margin call has no meaningful ratio, because the recorded equity may be zero. */
@@ -63,7 +70,7 @@ function renderMembers() {
   renderTable('#members', COLUMNS, rows, {
     emptyText: members.length === 0 ? 'Loading…' : 'No member matches',
     getKey: (row) => row.member,
-    getRowClass: (row) => (row.member === selectedMember.value ? 'selected' : ''),
+    getRowClass: (row) => `${row.member === selectedMember.value ? 'selected' : ''} ${row.isStale ? 'stale' : ''}`,
   });
 }
 

@@ -2,7 +2,7 @@
 
 import { getJson } from './api.js';
 import { createElement, findElement, setText } from './dom.js';
-import { formatCount } from './numbers.js';
+import { abbreviateList, formatCount } from './numbers.js';
 import { startPolling } from './polling.js';
 import { clusterNodes } from './state.js';
 
@@ -13,6 +13,10 @@ const POLLING_OPTIONS = { intervalMs: 1000, staleTimeoutMs: 2000 };
 
 const describeNode = (node) => `${node.node} is ${node.state.replace('_', ' ')}`;
 
+const MAX_NAMED_COUNT = 6;
+/** A shard that is down leaves every gateway not ready, so the unreachable nodes come first. */
+const compareSeverity = (first, second) => (second.state === 'unreachable') - (first.state === 'unreachable');
+
 export function startNodePanel() {
   startPolling('nodes', (call) => getJson('overview/nodes', call), ({ rows: nodes }) => {
     clusterNodes.value = nodes;
@@ -21,7 +25,7 @@ export function startNodePanel() {
     setText('#ready-count', `${nodes.length - faultyNodes.length} / ${nodes.length}`, severity);
     findElement('#nodes .content').replaceChildren(
       ...Object.keys(ROLE_HEADINGS).flatMap((role) => createRole(role, nodes)),
-      createElement('p', 'warning', faultyNodes.map(describeNode).join(', ')),
+      createElement('p', 'warning', abbreviateList(faultyNodes.toSorted(compareSeverity).map(describeNode), MAX_NAMED_COUNT)),
     );
   }, POLLING_OPTIONS);
 }

@@ -14,6 +14,9 @@ export const abbreviateMoney = (amount) => (Number(amount) === 0 ? '–' : forma
 export const formatLatency = (microseconds) => `${formatSignificant(microseconds / 1000)} ms`;
 export const formatTime = (timeUs) => new Date(timeUs / 1000).toISOString().slice(5, 19).replace('T', ' ');
 
+export const abbreviateList = (names, maxCount = 3) =>
+  names.slice(0, maxCount).join(', ') + (names.length > maxCount ? ` and ${names.length - maxCount} more` : '');
+
 export const computeSum = (rows, getValue) => rows.reduce((sum, row) => sum + Number(getValue(row)), 0);
 export const computeRatio = (part, total) => (Number(part) === 0 ? 0 : part / total);
 

@@ -1,18 +1,26 @@
-// The header's status, and which panels are dimmed as stale.
+// The header's status, which panels are dimmed as stale, and the age of their figures.
 
 import { ApiError } from './api.js';
 import { createElement, findElement, setText } from './dom.js';
+import { abbreviateList } from './numbers.js';
 import { clusterNodes, selectedMember, settingsVersion } from './state.js';
 
-/** The sources whose figures are old or incomplete while a group of the role is down. */
+/** The sources whose figures are old or incomplete while a group of the role is down, although their queries succeed. */
 const SOURCES_BY_ROLE = {
   gateway: ['gateways', 'limits'],
-  engine: ['members', 'credit'],
-  ledger: ['members', 'credit', 'limits', 'changes', 'kill-switches', 'exchange'],
+  engine: ['members', 'totals', 'credit'],
+  ledger: ['totals'],
 };
 const MAX_LINK_COUNT = 3;
 
+/** Exceeds the interval of the sources that refresh continuously. Older figures show their age. */
+const MAX_CURRENT_AGE_MS = 4000;
+
 const errorsBySource = new Map();
+/** When the query of the figures on display started, and which groups they omit. */
+const readingsBySource = new Map();
+
+setInterval(renderNotes, 500);
 
 let hadOutage = false;
 
@@ -32,12 +40,34 @@ export function reportSourceStatus(source, error) {
   renderStatus();
 }
 
+export function reportReading(source, timeMs, omittedGroups = []) {
+  readingsBySource.set(source, { timeMs, omittedGroups });
+  renderNotes();
+}
+
+/** Returns '' for a reading that is current. `timeMs` is on the wall clock, which also runs while the computer sleeps. */
+export function describeAge(timeMs) {
+  const ageMs = Date.now() - timeMs;
+  return ageMs > MAX_CURRENT_AGE_MS ? `${Math.floor(ageMs / 1000)} s old` : '';
+}
+
+function renderNotes() {
+  for (const note of document.querySelectorAll('[data-source] .note')) {
+    const { source } = note.closest('[data-source]').dataset;
+    const reading = readingsBySource.get(source === 'totals' ? 'members' : source);
+    const omission = reading?.omittedGroups.length ? `without ${abbreviateList(reading.omittedGroups)}` : '';
+    const text = [reading ? describeAge(reading.timeMs) : '', omission].filter(Boolean).join(', ');
+    if (note.textContent !== text) note.textContent = text;
+  }
+}
+
 function renderStatus() {
   // The list of nodes needs no other group, so only the console's own node can fail to send it.
   const isNodeLost = errorsBySource.has('nodes') && !(errorsBySource.get('nodes') instanceof ApiError);
   const downGroups = listDownGroups();
   const staleSources = new Set([
     ...errorsBySource.keys(),
+    ...(errorsBySource.has('members') ? ['totals'] : []),
     ...downGroups.flatMap((group) => SOURCES_BY_ROLE[group.split('-')[0]]),
   ]);
   for (const panel of document.querySelectorAll('[data-source]')) {
@@ -47,10 +77,13 @@ function renderStatus() {
   renderOtherNodes(isNodeLost);
 
   const [firstError] = errorsBySource.values();
+  const notReadyGroups = clusterNodes.value.filter((node) => node.leader && node.state !== 'ready').map((node) => node.group);
   if (isNodeLost) {
     setText('#connection', `This node (${location.host}) does not respond. All panels are stale.`, 'critical');
   } else if (downGroups.length > 0) {
     setText('#connection', `Down: ${downGroups.join(', ')}. Dimmed panels are stale or incomplete.`, 'critical');
+  } else if (notReadyGroups.length > 0) {
+    setText('#connection', `Not ready: ${notReadyGroups.join(', ')}.`, 'warning');
   } else if (firstError) {
     setText('#connection', `Dimmed panels are stale: ${firstError.message}`, 'critical');
   } else if (clusterNodes.value.length > 0) {
@@ -58,10 +91,10 @@ function renderStatus() {
   }
 }
 
-/** A group is down unless it has a ready leader, and a second replica with which that can commit. */
+/** A group is down unless it has a leader, and a second replica with which that can commit. A gateway without a lease is only not ready. */
 function listDownGroups() {
   return [...Map.groupBy(clusterNodes.value, (node) => node.group)]
-    .filter(([, replicas]) => !replicas.some((node) => node.leader && node.state === 'ready')
+    .filter(([, replicas]) => !replicas.some((node) => node.leader)
       || replicas.filter((node) => node.state !== 'unreachable').length < 2)
     .map(([group]) => group);
 }

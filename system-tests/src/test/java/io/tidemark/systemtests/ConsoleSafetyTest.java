@@ -234,12 +234,7 @@ class ConsoleSafetyTest {
 
     @Test
     void changeOfALimitRefreshesItsPanelWithoutItsTimer() throws Exception {
-        // Cancels the pending timers of the slow panels, and disables later ones.
-        browser.evaluateCondition("""
-        const schedule = window.setTimeout;
-        window.setTimeout = (task, delayMs) => (delayMs === 20000 ? 0 : schedule(task, delayMs));
-        document.dispatchEvent(new Event('visibilitychange'));
-        return true""");
+        disableLimitTimer();
         browser.waitForText("#connection", "Live");
 
         cluster.runCommand("desk", "position-limit", "X", "40", "--for", "CARRIER")
@@ -250,6 +245,24 @@ class ConsoleSafetyTest {
             cluster.runCommand("desk", "position-limit", "X", "1000", "--for", "CARRIER")
                     .assertSuccess();
         }
+    }
+
+    @Test
+    void figuresThatAreNotRefreshedShowTheirAge() throws Exception {
+        disableLimitTimer();
+
+        browser.waitForText("#limits .note", " s old");
+    }
+
+    @Test
+    void haltsAreShownInTheHeader() throws Exception {
+        try {
+            cluster.runCommand("desk", "halt", "X").assertSuccess();
+            browser.waitForText("#halts", "Halted: X");
+        } finally {
+            cluster.runCommand("desk", "resume", "X").assertSuccess();
+        }
+        TestCluster.waitUntil("the halt is no longer shown", () -> !browser.isDisplayed("#halts"));
     }
 
     @Test
@@ -311,6 +324,7 @@ class ConsoleSafetyTest {
     void pointerStaysOnItsMemberWhileTheRankingChanges() throws Exception {
         browser.movePointer(getMemberRow("M3"));
         raiseUtilization("M20", 60, "62.0%");
+        assertThat(browser.getText("#members h2")).contains("Sorting paused");
         browser.clickPointer();
         assertThat(browser.getText("#credit-member")).isEqualTo("M3");
 
@@ -319,6 +333,7 @@ class ConsoleSafetyTest {
             String table = browser.getText("#members tbody");
             return table.indexOf("M20") < table.indexOf("M3");
         });
+        assertThat(browser.getText("#members h2")).doesNotContain("Sorting paused");
     }
 
     @Test
@@ -349,7 +364,7 @@ class ConsoleSafetyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"390, 844", "1366, 768"})
+    @CsvSource({"390, 844", "1280, 720", "1366, 768"})
     void longestNameHidesNothing(int width, int height) throws Exception {
         cluster.runCommand("desk", "kill-switch", "member", LONG_NAME).assertSuccess();
         browser.setViewport(width, height);
@@ -359,7 +374,13 @@ class ConsoleSafetyTest {
         browser.waitForText("#changes", LONG_NAME);
         browser.saveScreenshot(Path.of("target", "console-" + width + ".png"));
 
-        assertThat(List.of("html", "#members .content", "#credit", "#kill-switches .content", "#changes .content"))
+        assertThat(List.of(
+                        "html",
+                        "#members .content",
+                        "#credit",
+                        "#limits .content",
+                        "#kill-switches .content",
+                        "#changes .content"))
                 .noneMatch(browser::overflowsHorizontally);
         browser.clickElement("#member-kill-switch");
         browser.saveScreenshot(Path.of("target", "console-dialog-" + width + ".png"));
@@ -410,6 +431,18 @@ class ConsoleSafetyTest {
     private static void signIn() throws Exception {
         browser.typeText("#token", cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR) + "\n");
         browser.waitForText("#members", "MAKER");
+    }
+
+    /** A query of limits seems to take a minute, so its next one would follow after the longest interval. That timer is dropped. */
+    private static void disableLimitTimer() {
+        browser.evaluateCondition("""
+        const [schedule, send, getTime] = [window.setTimeout, window.fetch, Date.now];
+        let offsetMs = 0;
+        Date.now = () => getTime() + offsetMs;
+        window.fetch = (url, options) => send(url, options).finally(() => { offsetMs += url.includes('limits') ? 60000 : 0; });
+        window.setTimeout = (task, delayMs) => (delayMs === 20000 ? 0 : schedule(task, delayMs));
+        document.dispatchEvent(new Event('visibilitychange'));
+        return true""");
     }
 
     private static String getMemberRow(String member) {

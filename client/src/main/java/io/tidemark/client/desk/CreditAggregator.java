@@ -5,7 +5,6 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.admin.LedgerFunds;
-import io.tidemark.protocol.admin.LedgerRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,10 +29,10 @@ final class CreditAggregator {
                 holder, rows.stream().collect(Collectors.toMap(HeldFunds::memberIndex, row -> row))));
     }
 
-    /** Returns the credit of {@code member}, or of all members in index order if it is null. */
-    static List<MemberCredit> readCredit(GroupCalls calls, @Nullable String member) throws IOException {
-        List<LedgerFunds> funds = calls.readPages(
-                        calls.getLayout().listGroups(Role.LEDGER), start -> new LedgerRequest.ListFunds(member, start))
+    /** Joins the {@code shardRows} of {@code member}, or of all members if it is null, with the holders' reports, in index order. */
+    static List<MemberCredit> readCredit(GroupCalls calls, @Nullable String member, List<LedgerFunds> shardRows)
+            throws IOException {
+        List<LedgerFunds> funds = shardRows.stream()
                 .sorted(Comparator.comparingInt(LedgerFunds::memberIndex))
                 .toList();
         IntStream holders = funds.stream()

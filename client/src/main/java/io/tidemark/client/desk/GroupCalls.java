@@ -99,11 +99,62 @@ final class GroupCalls {
     }
 
     /** Like {@link #readPages}, without the rows of the groups that do not answer in time. */
-    <T> Stream<T> readReachablePages(IntStream groups, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt)
+    <T> PartialPage<T> readReachablePages(IntStream groups, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt)
             throws IOException {
-        IntFunction<CompletableFuture<List<T>>> readGroup =
-                group -> readAllPages(start -> caller.callIfAvailable(group, queryAt.apply(start), OPTIONAL_TIMEOUT));
-        return awaitReachable(groups, readGroup).values().stream().flatMap(List::stream);
+        return collectReachable(
+                groups,
+                group -> readAllPages(start -> caller.callIfAvailable(group, queryAt.apply(start), OPTIONAL_TIMEOUT)));
+    }
+
+    /** Like {@link #readPages} for all shards. If {@code allowsPartial}, it fails only if no shard responds. */
+    <T> PartialPage<T> readShardPages(boolean allowsPartial, Function<Page.Cursor, AdminRequest<Page<T>>> queryAt)
+            throws IOException {
+        IntStream shards = getLayout().listGroups(Role.LEDGER);
+        return allowsPartial
+                ? requireOneShard(readReachablePages(shards, queryAt))
+                : new PartialPage<>(readPages(shards, queryAt).toList(), null, List.of());
+    }
+
+    /** Like {@link #callShards}, but it fails only if no shard responds. */
+    <T> PartialPage<T> callReachableShards(LedgerRequest<List<T>> request) throws IOException {
+        return requireOneShard(collectReachable(
+                getLayout().listGroups(Role.LEDGER),
+                group -> caller.callIfAvailable(group, request, OPTIONAL_TIMEOUT)));
+    }
+
+    /** Sends a query for which one shard has rows to all of them, and returns those rows without waiting for the others. */
+    <T> List<T> readFromOwnerShard(AdminRequest<Page<T>> query) throws IOException {
+        var ownerRows = new CompletableFuture<List<T>>();
+        CompletableFuture<?>[] calls = getLayout()
+                .listGroups(Role.LEDGER)
+                .mapToObj(group -> caller.call(group, query, REQUIRED_TIMEOUT).whenComplete((page, failure) -> {
+                    if (failure == null && !page.rows().isEmpty()) {
+                        ownerRows.complete(page.rows());
+                    }
+                }))
+                .toArray(CompletableFuture<?>[]::new);
+        return awaitResult(ownerRows.applyToEither(
+                CompletableFuture.allOf(calls).thenApply(unused -> ownerRows.getNow(List.of())), Function.identity()));
+    }
+
+    private <T> PartialPage<T> requireOneShard(PartialPage<T> page) throws IOException {
+        if (page.unreachableGroups().size() == getLayout().shardCount()) {
+            page.requireComplete();
+        }
+        return page;
+    }
+
+    private <T> PartialPage<T> collectReachable(IntStream groups, IntFunction<CompletableFuture<List<T>>> startCall)
+            throws IOException {
+        int[] calledGroups = groups.toArray();
+        SortedMap<Integer, List<T>> results = awaitReachable(IntStream.of(calledGroups), startCall);
+        return new PartialPage<>(
+                results.values().stream().flatMap(List::stream).toList(),
+                null,
+                IntStream.of(calledGroups)
+                        .filter(group -> !results.containsKey(group))
+                        .mapToObj(getLayout()::getGroupName)
+                        .toList());
     }
 
     /** Reads from {@code cursor} on, through the ascending {@code groups}, until it has a full page. */

@@ -11,9 +11,10 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,19 +23,21 @@ import org.jspecify.annotations.Nullable;
  * the limits with working lots.
  */
 record LimitRanking(
-        GroupCalls calls, @Nullable Scope scope, @Nullable String id, int maxCount) {
-    List<LimitUsage> listLimits() throws IOException {
-        Map<Long, Long> workingLots = calls.readReachablePages(
-                        listGroups(Role.GATEWAY), AdminRequest.ListWorkingLots::new)
+        GroupCalls calls, @Nullable Scope scope, @Nullable String id, int maxCount, boolean allowsPartial) {
+    PartialPage<LimitUsage> listLimits() throws IOException {
+        PartialPage<WorkingLots> gatewayRows =
+                calls.readReachablePages(calls.getLayout().listGroups(Role.GATEWAY), AdminRequest.ListWorkingLots::new);
+        Map<Long, Long> workingLots = gatewayRows.rows().stream()
                 .collect(Collectors.toMap(WorkingLots::resource, WorkingLots::lots, Long::sum));
+        Set<String> unreachableGroups = new TreeSet<>(gatewayRows.unreachableGroups());
         Map<Long, LedgerLimit> candidates = new TreeMap<>();
-        addCandidates(maxCount, null, candidates);
+        unreachableGroups.addAll(addCandidates(maxCount, null, candidates));
         List<Long> resources = List.copyOf(workingLots.keySet());
         for (int start = 0; start < resources.size(); start += Page.MAX_ROW_COUNT) {
             int end = Math.min(resources.size(), start + Page.MAX_ROW_COUNT);
-            addCandidates(Page.MAX_ROW_COUNT, resources.subList(start, end), candidates);
+            unreachableGroups.addAll(addCandidates(Page.MAX_ROW_COUNT, resources.subList(start, end), candidates));
         }
-        return candidates.values().stream()
+        List<LimitUsage> rows = candidates.values().stream()
                 .map(limit -> new LimitUsage(
                         limit.scope(),
                         limit.id(),
@@ -47,17 +50,15 @@ record LimitRanking(
                         usage -> -LedgerLimit.computeUsedFraction(usage.held() + usage.working(), usage.limit())))
                 .limit(maxCount)
                 .toList();
+        return new PartialPage<>(rows, null, List.copyOf(unreachableGroups));
     }
 
-    private void addCandidates(int rowCount, @Nullable List<Long> resources, Map<Long, LedgerLimit> candidates)
+    /** Returns the shards that did not respond. */
+    private List<String> addCandidates(int rowCount, @Nullable List<Long> resources, Map<Long, LedgerLimit> candidates)
             throws IOException {
-        calls.readPages(
-                        listGroups(Role.LEDGER),
-                        start -> new LedgerRequest.ListLimits(scope, id, rowCount, start, resources))
-                .forEach(limit -> candidates.put(limit.resource(), limit));
-    }
-
-    private IntStream listGroups(Role role) {
-        return calls.getLayout().listGroups(role);
+        PartialPage<LedgerLimit> limits = calls.readShardPages(
+                allowsPartial, start -> new LedgerRequest.ListLimits(scope, id, rowCount, start, resources));
+        limits.rows().forEach(limit -> candidates.put(limit.resource(), limit));
+        return limits.unreachableGroups();
     }
 }

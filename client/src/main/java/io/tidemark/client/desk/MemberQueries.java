@@ -5,7 +5,9 @@ import io.tidemark.protocol.admin.ArchivePage;
 import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.GatewayQuery;
+import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Statement;
 import java.io.IOException;
 import java.util.List;
@@ -33,7 +35,8 @@ public sealed class MemberQueries permits RiskDesk {
 
     /** Returns the member's figures as of its latest correction, and where its credit is. */
     public MemberCredit getCredit(String member) throws IOException {
-        return CreditAggregator.readCredit(calls, member).get(0);
+        List<LedgerFunds> funds = calls.readFromOwnerShard(new LedgerRequest.ListFunds(member, Page.Cursor.START));
+        return CreditAggregator.readCredit(calls, member, funds).get(0);
     }
 
     /** Lists the accounts of {@code member}, or of all members if it is null. */

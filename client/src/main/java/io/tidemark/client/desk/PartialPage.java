@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * @param unreachableGroups the names of those groups, such as {@code gateway-2}
  */
 public record PartialPage<T>(List<T> rows, @Nullable String nextCursor, List<String> unreachableGroups) {
+    <R> PartialPage<R> withRows(List<R> otherRows) {
+        return new PartialPage<>(otherRows, nextCursor, unreachableGroups);
+    }
+
     /** Returns the page, or throws if the rows of a group are missing. */
     public ClusterPage<T> requireComplete() throws IOException {
         if (!unreachableGroups.isEmpty()) {

@@ -13,6 +13,7 @@ import io.tidemark.protocol.admin.DecisionOrder;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GatewayActivity;
+import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerProgress;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
@@ -32,6 +33,7 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,8 +142,17 @@ public final class RiskDesk extends MemberQueries {
      * @param beforeTimeUs {@code Long.MAX_VALUE} for the first page, then the time of the previous page's last row
      */
     public List<Change> listChanges(long beforeTimeUs, int maxCount) throws IOException {
-        return calls.callShards(new LedgerRequest.ListChanges(beforeTimeUs, maxCount))
-                .sorted(Comparator.comparingLong(Change::timeUs).reversed())
+        return selectNewest(calls.callShards(new LedgerRequest.ListChanges(beforeTimeUs, maxCount)), maxCount);
+    }
+
+    /** Like {@link #listChanges}, but it skips and names the shards that are unreachable. */
+    public PartialPage<Change> listReachableChanges(long beforeTimeUs, int maxCount) throws IOException {
+        PartialPage<Change> changes = calls.callReachableShards(new LedgerRequest.ListChanges(beforeTimeUs, maxCount));
+        return changes.withRows(selectNewest(changes.rows().stream(), maxCount));
+    }
+
+    private static List<Change> selectNewest(Stream<Change> changes, int maxCount) {
+        return changes.sorted(Comparator.comparingLong(Change::timeUs).reversed())
                 .limit(maxCount)
                 .toList();
     }
@@ -186,9 +197,16 @@ public final class RiskDesk extends MemberQueries {
 
     /** Lists all members' figures as of their latest correction, in the order of their creation. */
     public List<MemberFigures> listMembers() throws IOException {
-        return CreditAggregator.readCredit(calls, null).stream()
+        return listMembers(/* allowsPartial= */ false).rows();
+    }
+
+    /** Like {@link #listMembers()}. If {@code allowsPartial}, it skips and names the shards that are unreachable. */
+    public PartialPage<MemberFigures> listMembers(boolean allowsPartial) throws IOException {
+        PartialPage<LedgerFunds> funds =
+                calls.readShardPages(allowsPartial, start -> new LedgerRequest.ListFunds(null, start));
+        return funds.withRows(CreditAggregator.readCredit(calls, null, funds.rows()).stream()
                 .map(MemberCredit::figures)
-                .toList();
+                .toList());
     }
 
     /**
@@ -197,7 +215,13 @@ public final class RiskDesk extends MemberQueries {
      * @param id a member or a group of {@code scope}. If it is null, every shard scans its limits, page by page
      */
     public List<LimitUsage> listLimits(@Nullable Scope scope, @Nullable String id, int maxCount) throws IOException {
-        return new LimitRanking(calls, scope, id, maxCount).listLimits();
+        return listLimits(scope, id, maxCount, /* allowsPartial= */ false).rows();
+    }
+
+    /** Like the other {@code listLimits}, and names the groups that it omits: unreachable gateways, and if {@code allowsPartial} also shards. */
+    public PartialPage<LimitUsage> listLimits(
+            @Nullable Scope scope, @Nullable String id, int maxCount, boolean allowsPartial) throws IOException {
+        return new LimitRanking(calls, scope, id, maxCount, allowsPartial).listLimits();
     }
 
     /**

@@ -87,6 +87,11 @@ record ApiCall(HttpCall request, UserSession session, Endpoint replicaAddress) {
         return parseParameter("cursor", ClusterPage.Cursor::parse).orElse(ClusterPage.Cursor.START);
     }
 
+    /** A caller that does not know {@code unreachable_groups} would take a partial list for the whole, so it must ask. */
+    boolean allowsPartial() {
+        return parseParameter("partial", ApiCall::parseBoolean).orElse(false);
+    }
+
     boolean isCsvRequested() {
         String format = Objects.requireNonNullElse(findParameter("format"), "json");
         if (!format.equals("json") && !format.equals("csv")) {

@@ -3,6 +3,7 @@ package io.tidemark.server.api;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.tidemark.client.core.NodeStatus;
+import io.tidemark.client.desk.PartialPage;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.GatewayActivity;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -37,13 +38,24 @@ record OverviewRoutes(Topology topology) {
 
     record Overview(long timeUs, List<?> rows) {}
 
+    record PartialOverview(long timeUs, List<?> rows, List<String> unreachableGroups) {}
+
     void addRoutes(ApiRouter api) {
+        var allMembers =
+                new CachedOperation(call -> createResponse(call.getDesk().listMembers()));
+        var reachableMembers = new CachedOperation(OverviewRoutes::listReachableMembers);
         api.addQuery(
                 "/overview/members",
                 Access.READ_ONLY,
-                new CachedOperation(call -> createResponse(call.getDesk().listMembers())));
+                call -> (call.allowsPartial() ? reachableMembers : allMembers).handleCall(call));
         api.addQuery("/overview/gateways", Access.READ_ONLY, new CachedOperation(this::listGateways));
         api.addQuery("/overview/nodes", Access.READ_ONLY, new CachedOperation(this::listNodes));
+    }
+
+    private static Response listReachableMembers(ApiCall call) throws IOException {
+        PartialPage<?> members = call.getDesk().listMembers(/* allowsPartial= */ true);
+        return Response.createJson(
+                HTTP_OK, new PartialOverview(getTimeUs(), members.rows(), members.unreachableGroups()));
     }
 
     private Response listGateways(ApiCall call) throws IOException {

@@ -17,6 +17,7 @@ import io.tidemark.server.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The queries that read the current state for each request. */
 final class QueryRoutes {
@@ -81,11 +82,9 @@ final class QueryRoutes {
                 call, desk -> desk.readPartialPositionPage(call.getMember(), call.findParameter("account"), cursor));
     }
 
-    /** A caller that does not know {@code unreachable_groups} would take a partial list for the whole, so it must ask. */
     private static Response readGatewayPage(ApiCall call, Lookup<PartialPage<?>> lookup) throws IOException {
         call.checkParameters("account", "cursor", "partial");
-        boolean allowsPartial =
-                call.parseParameter("partial", ApiCall::parseBoolean).orElse(false);
+        boolean allowsPartial = call.allowsPartial();
         PartialPage<?> page = requireFound(call, lookup);
         return createJson(allowsPartial ? page : page.requireComplete());
     }
@@ -111,25 +110,35 @@ final class QueryRoutes {
     }
 
     private static Response listLimits(ApiCall call) throws IOException {
-        call.checkParameters("scope", "id", "limit");
+        call.checkParameters("scope", "id", "limit", "partial");
         Scope scope = call.parseParameter("scope", ApiCall::parseScope).orElse(null);
         String id = call.findParameter("id");
         if (scope == Scope.ACCOUNT || (scope == null && id != null)) {
             throw new InvalidInputException("scope must be member or group");
         }
         int limit = call.getRowLimit();
-        return createList(requireFound(call, desk -> desk.listLimits(scope, id, limit)));
+        boolean allowsPartial = call.allowsPartial();
+        PartialPage<?> limits = requireFound(call, desk -> desk.listLimits(scope, id, limit, allowsPartial));
+        return allowsPartial ? createJson(limits) : createList(limits.rows());
     }
 
     private static Response listChanges(ApiCall call) throws IOException {
-        call.checkParameters("cursor", "limit");
+        call.checkParameters("cursor", "limit", "partial");
         int limit = call.getRowLimit();
         long beforeTimeUs = call.parseParameter("cursor", ApiCall::parseInteger).orElse(Long.MAX_VALUE);
+        if (call.allowsPartial()) {
+            PartialPage<Change> page = call.getDesk().listReachableChanges(beforeTimeUs, limit);
+            return createJson(
+                    new PartialPage<>(page.rows(), findNextCursor(page.rows(), limit), page.unreachableGroups()));
+        }
         List<Change> changes = call.getDesk().listChanges(beforeTimeUs, limit);
-        String nextCursor = changes.size() < limit
+        return createJson(new ClusterPage<>(changes, findNextCursor(changes, limit)));
+    }
+
+    private static @Nullable String findNextCursor(List<Change> changes, int limit) {
+        return changes.size() < limit
                 ? null
                 : Long.toString(changes.get(limit - 1).timeUs());
-        return createJson(new ClusterPage<>(changes, nextCursor));
     }
 
     private static Response getChange(ApiCall call) throws IOException {
