@@ -7,6 +7,10 @@ groups:
         for: 15s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} has no leader. Start its stopped replicas." }
+      - alert: TidemarkRestoreRequired
+        expr: max(tidemark_restore_required) == 1
+        labels: { severity: critical }
+        annotations: { summary: "A group has lost committed entries, and all groups have stopped. operations.md describes the restore." }
       - alert: TidemarkReplicaNotReady
         expr: up{job="tidemark"} == 0 or tidemark_ready == 0
         for: 1m

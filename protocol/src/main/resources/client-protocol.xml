@@ -128,6 +128,7 @@
     <field name="offersEvents" id="12" type="Flag" description="A follower that commits before its leader invites a Subscribe"/>
     <field name="release" id="13" type="ReleaseName" sinceVersion="2" description="Such as 0.2.0"/>
     <field name="contractVersion" id="14" type="int64" sinceVersion="3" description="If it exceeds that of the Directory, a contract has changed"/>
+    <field name="requiresRestore" id="15" type="Flag" sinceVersion="5" description="A group has lost committed entries, so no group commits until the cluster is restored"/>
   </sbe:message>
 
   <!-- To a leader, before any RequestBatch or Transfer. Answered by SessionOpened, or by the NodeStatus redirect. It

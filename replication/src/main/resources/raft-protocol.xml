@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages between the three replicas of one group. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe"
-                   package="io.tidemark.replication.log.raft.wire" id="3" version="4" byteOrder="littleEndian">
+                   package="io.tidemark.replication.log.raft.wire" id="3" version="5" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -52,6 +52,7 @@
     <field name="term" id="2" type="int64"/>
     <field name="exclusion" id="3" type="ExclusionRecord" sinceVersion="2"/>
     <field name="flags" id="4" type="TermFlags" sinceVersion="3"/>
+    <field name="lastIndex" id="5" type="int64" sinceVersion="5"/>
   </sbe:message>
 
   <sbe:message name="VoteRequest" id="3">

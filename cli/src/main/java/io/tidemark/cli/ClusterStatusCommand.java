@@ -5,6 +5,7 @@ import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.server.RestoreRequirement;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -21,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "status", description = "List the nodes with their state, also if some are stopped or paused.")
 final class ClusterStatusCommand implements Callable<Integer> {
-    private static final String ROW_FORMAT = "%-14s %-12s %-7s %-8s %-8s %-22s %-22s %s%n";
+    private static final String ROW_FORMAT = "%-14s %-16s %-7s %-8s %-8s %-22s %-22s %s%n";
 
     @Spec
     CommandSpec spec;
@@ -47,6 +48,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
             cluster.awaitAllNodes(Duration.ofSeconds(waitSeconds));
         }
         List<NodeReport> nodes = cluster.listNodes();
+        if (nodes.stream().anyMatch(node -> node.state() == NodeReport.State.RESTORE_REQUIRED)) {
+            spec.commandLine().getErr().println(RestoreRequirement.STATUS);
+        }
         PrintWriter output = spec.commandLine().getOut();
         if (printsJson) {
             output.println(AdminJson.writeIndented(nodes));

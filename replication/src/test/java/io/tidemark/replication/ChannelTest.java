@@ -215,15 +215,27 @@ class ChannelTest {
         assertThat(cluster.getMachine(1).receivedCounts[0]).isOne();
     }
 
-    /** Puts group 0 back to before the messages that it sends to group 1 here. */
+    /** The sender has discarded them, so the channel would stall for good. */
+    @Test
+    void groupThatHasLostAcknowledgedMessagesStops() {
+        restoreGroupAlone(1, 10, 8);
+
+        assertThatThrownBy(() -> cluster.runForMs(5000)).hasStackTraceContaining("has lost committed entries: group 0");
+    }
+
     private void restoreSenderAlone(int messageCount, int messageLength) {
-        var nodes = cluster.simulation.getGroupNodes(0);
+        restoreGroupAlone(0, messageCount, messageLength);
+    }
+
+    /** Puts {@code group} back to before the messages that group 0 sends to group 1 here. */
+    private void restoreGroupAlone(int group, int messageCount, int messageLength) {
+        var nodes = cluster.simulation.getGroupNodes(group);
         var backups = nodes.stream().map(node -> node.getDisk().createBackup()).toList();
         cluster.sendMessages(0, 1, messageCount, messageLength);
         cluster.runForMs(500);
         for (var node : nodes) {
             node.crashProcess();
-            node.getDisk().restoreBackup(backups.get(node.getId()));
+            node.getDisk().restoreBackup(backups.get(nodes.indexOf(node)));
         }
         cluster.simulation.startStoppedNodes();
     }

@@ -80,6 +80,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         config = settings.node();
         agent = new Agent(loop.getEventLoop(), failureHandler);
         service = openService(loop.getRouter().createNetwork(config.id()));
+        service.setRestoreCondition(process.restoreRequirement()::isActive);
         authenticator = new Authenticator(
                 credentials,
                 TokenEdits.recordCredentials(credentials, config.dataDirectory())

@@ -225,6 +225,8 @@ public final class Node implements AutoCloseable {
                         .map(directory -> Certificates.readExpiry(
                                 directory, replicas.get(0).address().host())),
                 sharedLog,
+                resources.add(new RestoreRequirement(
+                        replicas.stream().map(ReplicaDefinition::dataDirectory).toList())),
                 new SharedConnections(),
                 new ReentrantLock(/* fair= */ true),
                 // More threads would take the cores of the unpinned loops (journal/thread-placement.md).

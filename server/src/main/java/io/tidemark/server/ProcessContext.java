@@ -41,6 +41,7 @@ record ProcessContext(
         @Nullable SSLContext tlsContext,
         Optional<Instant> certificateExpiry,
         SharedLog sharedLog,
+        RestoreRequirement restoreRequirement,
         SharedConnections sharedConnections,
         Lock backgroundSyncLock,
         Executor applyExecutor,

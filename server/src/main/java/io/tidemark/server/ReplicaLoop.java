@@ -2,6 +2,7 @@ package io.tidemark.server;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.Network;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.EventLoop;
@@ -69,7 +70,6 @@ final class ReplicaLoop {
                 loop);
         SharedConnections shared = process.sharedConnections();
         router = new MessageRouter(loop, routes, shared.createNetwork(routes, connections), routersByReplica);
-        connections.setListener(router);
         loop.addPoller(nowNs -> {
             router.drainInbox();
             return Poller.NO_DEADLINE;
@@ -82,11 +82,17 @@ final class ReplicaLoop {
         if (role == Role.GATEWAY && routes.hasUniformPartners()) {
             loop.addPoller(new LeaderBalancer(supervisors, ReplicaIds.getReplica(address)));
         }
+        Network.Listener listener = router;
         if (address == PeerRoutes.findSharedAddress(topology, topology.getProcessOf(address))) {
-            loop.addPoller(shared.attachOwner(loop, connections, router));
+            loop.addPoller(shared.attachOwner(loop, connections));
+            listener = shared.createOwnerListener(router);
         } else {
             shared.addListener(loop, routes, router);
         }
+        var guard = new RestoreGuard(process.restoreRequirement(), connections, listener);
+        connections.setListener(guard);
+        loop.addPoller(guard);
+        process.restoreRequirement().addListener(loop::wakeUp);
         // What a commit waits for leaves first: the local sync, then the packets to the followers.
         loop.addPoller(nowNs -> {
             sharedLog.flush();

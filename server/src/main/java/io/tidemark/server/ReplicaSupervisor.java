@@ -1,6 +1,7 @@
 package io.tidemark.server;
 
 import io.tidemark.protocol.net.FramedConnection;
+import io.tidemark.replication.LostEntriesException;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -126,6 +127,22 @@ final class ReplicaSupervisor implements LeaderBalancer.Group, Poller, AutoClose
     }
 
     private void stopReplica(Throwable cause) {
+        earlierAppliedByteCount = getAppliedByteCount();
+        replica = null;
+        portReleaseIteration = eventLoop.getIterationCount() + 1;
+        // Not at once, since the other loops may still be opening.
+        eventLoop.execute(() -> loop.getRouter().stopReplica(definition.id()));
+        if (cause instanceof LostEntriesException loss) {
+            process.restoreRequirement()
+                    .setCause(loss.describeLoss(
+                            definition.getGroup(), settings.topology().layout()::getGroupName));
+            process.sharedLog().closeReplica(resources);
+        } else {
+            scheduleRestart(cause);
+        }
+    }
+
+    private void scheduleRestart(Throwable cause) {
         boolean wasStable = eventLoop.nanoTime() - startTimeNs >= TimeUnit.SECONDS.toNanos(MAX_RESTART_DELAY_SECONDS);
         restartDelaySeconds = wasStable
                 ? MIN_RESTART_DELAY_SECONDS
@@ -143,11 +160,6 @@ final class ReplicaSupervisor implements LeaderBalancer.Group, Poller, AutoClose
                     restartDelaySeconds,
                     cause);
         }
-        earlierAppliedByteCount = getAppliedByteCount();
-        replica = null;
-        portReleaseIteration = eventLoop.getIterationCount() + 1;
-        // Not at once, since the other loops may still be opening.
-        eventLoop.execute(() -> loop.getRouter().stopReplica(definition.id()));
         process.sharedLog().retireReplica(definition, resources, this::reopenReplica, restartDelaySeconds);
     }
 

@@ -107,6 +107,11 @@ final class SharedLog implements AutoCloseable {
         });
     }
 
+    /** Closes the resources of a replica that will not restart, in the background. Its frames stay until the log is emptied. */
+    void closeReplica(Resources replicaResources) {
+        retirements.execute(replicaResources::close);
+    }
+
     /** Refuses a restart that would use a segment's name again: the next recovery would copy the old frames into that file. */
     void checkCanRestart(ReplicaDefinition replica) throws IOException {
         Long sequence = retiredSequences.get(replica.id());

@@ -9,6 +9,7 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.Node;
+import io.tidemark.server.RestoreRequirement;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -223,6 +224,9 @@ public final class LocalCluster {
                         STATUS_TIMEOUT,
                         partial -> listUnready(awaitedNodes, partial).isEmpty()
                                 && hasEverySharedProcessResponded(partial));
+                if (statuses.stream().flatMap(Optional::stream).anyMatch(NodeStatus::requiresRestore)) {
+                    throw new CommandFailedException(RestoreRequirement.STATUS);
+                }
                 boolean hasTimedOut = System.nanoTime() - deadlineNs > 0;
                 if (hasTimedOut || !awaitsRestarts) {
                     checkNoReplicaHasFailed(statuses);
@@ -383,7 +387,7 @@ public final class LocalCluster {
         NodeReport.State state;
         if (status.isPresent()) {
             pid = status.get().pid();
-            state = status.get().isReady() ? NodeReport.State.READY : NodeReport.State.NOT_READY;
+            state = getState(status.get());
         } else if (hasFailed(node, statuses)) {
             pid = findProcessStatus(node, statuses).orElseThrow().pid();
             state = NodeReport.State.FAILED;
@@ -404,6 +408,13 @@ public final class LocalCluster {
                 node.httpAddress().toString(),
                 node.fixAddress() == null ? null : node.fixAddress().toString(),
                 node.dataDirectory().toString());
+    }
+
+    private static NodeReport.State getState(NodeStatus status) {
+        if (status.requiresRestore()) {
+            return NodeReport.State.RESTORE_REQUIRED;
+        }
+        return status.isReady() ? NodeReport.State.READY : NodeReport.State.NOT_READY;
     }
 
     private static boolean isLocal(ReplicaDefinition node) {

@@ -28,6 +28,8 @@ public record NodeReport(
         READY,
         /** Answers, but has no leader, has not caught up or lacks a lease. */
         NOT_READY,
+        /** Answers, and knows that a group has lost committed entries. */
+        RESTORE_REQUIRED,
         /** Does not answer, although its process exists or is on another host. */
         UNREACHABLE,
         /** Has stopped after an error, in a shared process that still runs. */

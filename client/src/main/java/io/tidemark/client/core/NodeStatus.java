@@ -8,6 +8,7 @@ import io.tidemark.protocol.wire.NodeStatusDecoder;
  *
  * @param channelBacklogBytes sent to other groups and not yet acknowledged; 0 for a member
  * @param eventPosition of a gateway's next account event; 0 for a member
+ * @param requiresRestore a group has lost committed entries, so no group commits until the cluster is restored
  */
 public record NodeStatus(
         long pid,
@@ -18,7 +19,8 @@ public record NodeStatus(
         long channelBacklogBytes,
         long eventPosition,
         String release,
-        long contractVersion) {
+        long contractVersion,
+        boolean requiresRestore) {
     static NodeStatus decode(NodeStatusDecoder status) {
         return new NodeStatus(
                 status.pid(),
@@ -29,6 +31,7 @@ public record NodeStatus(
                 status.channelBacklogBytes(),
                 status.eventPosition(),
                 status.actingVersion() < NodeStatusDecoder.releaseSinceVersion() ? "0.1.0" : status.release(),
-                status.contractVersion());
+                status.contractVersion(),
+                status.requiresRestore() == Flag.TRUE);
     }
 }

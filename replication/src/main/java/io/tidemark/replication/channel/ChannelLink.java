@@ -22,6 +22,7 @@ final class ChannelLink {
     private @Nullable PeerLeader peerLeader;
     private boolean isBroadcastDue = true;
     private boolean isResponseDue;
+    private boolean isLossLogged;
     private int pendingFlags;
     private boolean isCongestionSent;
     private boolean isCongestionReceived;
@@ -44,12 +45,21 @@ final class ChannelLink {
         return sender.getUnloggedAckBytes();
     }
 
-    /** Handles a packet from {@code source}, the latest known leader of the peer group. */
-    /** See {@link ChannelSender#checkAck}. */
-    boolean checkAck(long position) {
-        return sender.checkAck(position);
+    /**
+     * Returns whether this log has everything that the peer has received or has had acknowledged. If not, a successor has committed more.
+     * Or there is none, and several disks of the group have lost data: only then can the record of the loss commit.
+     */
+    boolean checkPositions(ChannelPacket packet) {
+        if (!isLossLogged
+                && (packet.getEchoedAckPosition() > receiver.getCommittedPosition()
+                        || !sender.checkAck(packet.getAckPosition()))) {
+            isLossLogged = true;
+            sender.logLoss();
+        }
+        return !isLossLogged;
     }
 
+    /** Handles a packet from {@code source}, the latest known leader of the peer group. */
     void onPacket(PeerLeader source, int arrivalRoute, ChannelPacket packet) {
         nextPollNs = Long.MIN_VALUE;
         silence.recordContact(packet.getReceiverTimeNs());
@@ -230,7 +240,8 @@ final class ChannelLink {
                 route.getInboundRoute(),
                 context.term(),
                 receiver.getCommittedPosition(),
-                sender.getNextPosition());
+                sender.getNextPosition(),
+                sender.getAckPosition());
         clocks.putTimes(packet);
         int length = ChannelPacket.HEADER_LENGTH + payloadLength;
         if (!context.network().send(node, packet.getBuffer(), 0, length)) {

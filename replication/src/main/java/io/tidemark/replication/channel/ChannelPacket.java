@@ -16,7 +16,8 @@ import org.agrona.DirectBuffer;
  * 18  int64  position of the payload in the sender's stream
  * 26  int64  the sender's clock
  * 34  int64  a lower bound for the receiver's clock at the time of sending, or {@link #NO_TIME}
- * 42  payload: zero or more complete frames
+ * 42  int64  the highest acknowledgement of the sender's stream that the sender has received
+ * 50  payload: zero or more complete frames
  * </pre>
  */
 final class ChannelPacket {
@@ -34,11 +35,11 @@ final class ChannelPacket {
     /** The channel in this packet's direction is congested, or the sender {@linkplain ChannelTransport#relayCongestion relays} that of another. */
     static final int CONGESTED = 32;
 
-    static final int HEADER_LENGTH = 42;
+    static final int HEADER_LENGTH = 50;
     static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
     static final long NO_TIME = Long.MIN_VALUE;
 
-    private static final byte VERSION = 2;
+    private static final byte VERSION = 3;
     private static final int FLAGS_OFFSET = 1;
     private static final int ROUTE_SHIFT = 6;
     private static final int TERM_OFFSET = 2;
@@ -46,6 +47,7 @@ final class ChannelPacket {
     private static final int POSITION_OFFSET = 18;
     private static final int SENDER_TIME_OFFSET = 26;
     private static final int RECEIVER_TIME_OFFSET = 34;
+    private static final int ECHOED_ACK_OFFSET = 42;
 
     private final HeapBuffer buffer = new HeapBuffer(new byte[0]);
 
@@ -65,12 +67,13 @@ final class ChannelPacket {
                 && MessageFrames.getCompleteLength(buffer, HEADER_LENGTH, payloadLength) == payloadLength;
     }
 
-    void putHeader(int flags, int requestedRoute, long term, long ackPosition, long position) {
+    void putHeader(int flags, int requestedRoute, long term, long ackPosition, long position, long echoedAckPosition) {
         buffer.putByte(0, VERSION);
         buffer.putByte(FLAGS_OFFSET, (byte) (flags | (requestedRoute - ChannelRoute.DIRECT) << ROUTE_SHIFT));
         buffer.putLong(TERM_OFFSET, term, LITTLE_ENDIAN);
         buffer.putLong(ACK_POSITION_OFFSET, ackPosition, LITTLE_ENDIAN);
         buffer.putLong(POSITION_OFFSET, position, LITTLE_ENDIAN);
+        buffer.putLong(ECHOED_ACK_OFFSET, echoedAckPosition, LITTLE_ENDIAN);
     }
 
     void putTimes(long senderTimeNs, long receiverTimeNs) {
@@ -100,6 +103,10 @@ final class ChannelPacket {
 
     long getAckPosition() {
         return buffer.getLong(ACK_POSITION_OFFSET, LITTLE_ENDIAN);
+    }
+
+    long getEchoedAckPosition() {
+        return buffer.getLong(ECHOED_ACK_OFFSET, LITTLE_ENDIAN);
     }
 
     long getPosition() {

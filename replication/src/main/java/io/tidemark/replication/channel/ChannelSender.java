@@ -15,7 +15,6 @@ final class ChannelSender {
     private long loggedAckPosition;
     private boolean isStallLogged;
     private boolean isAckVerified;
-    private boolean isLossLogged;
     private long nextFlushNs = Long.MIN_VALUE;
 
     ChannelSender(int destinationGroup, LeaderContext context) {
@@ -51,20 +50,20 @@ final class ChannelSender {
         return ackPosition < backlog.getEndPosition();
     }
 
-    /**
-     * Returns whether the peer can have received this log's messages up to {@code position}. If not, a successor has sent others. Or
-     * there is none, and several disks of the group have lost data: only then can the record of the loss commit, which stops the group for good.
-     */
+    long getAckPosition() {
+        return ackPosition;
+    }
+
+    /** Returns whether the peer can have received this log's messages up to {@code position}. */
     boolean checkAck(long position) {
-        if (!isLossLogged && position <= backlog.getEndPosition() && (isAckVerified || isFrameBoundary(position))) {
-            isAckVerified |= position > ackPosition;
-            return true;
-        }
-        if (!isLossLogged) {
-            isLossLogged = true;
-            context.input().addAcknowledgement(destinationGroup, ChannelState.LOST_POSITION, /* isStalled= */ true);
-        }
-        return false;
+        boolean isValid = position <= backlog.getEndPosition() && (isAckVerified || isFrameBoundary(position));
+        isAckVerified |= isValid && position > ackPosition;
+        return isValid;
+    }
+
+    /** Adds the record whose commit proves that this group has lost entries. */
+    void logLoss() {
+        context.input().addAcknowledgement(destinationGroup, ChannelState.LOST_POSITION, /* isStalled= */ true);
     }
 
     void onAck(long position) {

@@ -1,6 +1,7 @@
 package io.tidemark.replication.channel;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.LostEntriesException;
 import io.tidemark.replication.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -16,7 +17,7 @@ public final class ChannelState implements Outbox {
     /** Also part of the log's meaning. It holds the reports of a million fills. */
     static final int FULL_BACKLOG_BYTES = 64 << 20;
 
-    /** An acknowledgement of this position records that the peer has received messages which the log lacks. */
+    /** An acknowledgement of this position records that the log lacks messages which were exchanged with the peer. */
     static final long LOST_POSITION = Long.MAX_VALUE;
 
     /** With less input for each used channel, an entry sends on so few of them that loading all costs more than it saves. */
@@ -105,9 +106,7 @@ public final class ChannelState implements Outbox {
     /** Discards the messages before {@code position}, which {@code group} has committed. */
     public void applyAcknowledgement(int group, long position, boolean isStalled) {
         if (position == LOST_POSITION) {
-            throw new IllegalStateException(
-                    "this replica's group has lost committed entries: group " + group
-                            + " has received messages that its log lacks. Restore its latest disks, or every group from one backup");
+            throw LostEntriesException.forChannel(group);
         }
         backlogs[group].removeBefore(position);
         stalled[group] = isStalled;

@@ -52,7 +52,7 @@ public final class ChannelTransport implements Network.Listener {
         this.config = config;
         this.network = network;
         this.clock = clock;
-        presencePacket.putHeader(ChannelPacket.PRESENCE, ChannelRoute.DIRECT, 0, 0, 0);
+        presencePacket.putHeader(ChannelPacket.PRESENCE, ChannelRoute.DIRECT, 0, 0, 0, 0);
         opened = new boolean[groupCount];
         peerLeaders = new PeerLeader[groupCount];
         links = new ChannelLink[groupCount];
@@ -188,7 +188,7 @@ public final class ChannelTransport implements Network.Listener {
 
     private void onPacket(int node, int arrivalRoute) {
         int group = ReplicaIds.getGroup(node);
-        if (context != null && !getOrCreateLink(group, context).checkAck(receivedPacket.getAckPosition())) {
+        if (context != null && !getOrCreateLink(group, context).checkPositions(receivedPacket)) {
             return;
         }
         PeerLeader source = peerLeaders[group];

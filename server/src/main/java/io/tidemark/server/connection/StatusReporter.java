@@ -61,6 +61,7 @@ final class StatusReporter {
                 .leaderReplica(replica.getLeaderReplica())
                 .isLeader(Messages.toFlag(replica.isLeader()))
                 .isReady(Messages.toFlag(service.isReady()))
+                .requiresRestore(Messages.toFlag(service.requiresRestore()))
                 .offersEvents(Messages.toFlag(false))
                 .channelBacklogBytes(identity.isMember() ? 0 : replica.getChannelBacklogBytes())
                 .eventPosition(identity.isMember() ? 0 : service.getEventPosition())

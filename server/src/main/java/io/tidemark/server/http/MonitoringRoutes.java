@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaCounters;
 import io.tidemark.replication.channel.ChannelCounters;
+import io.tidemark.server.RestoreRequirement;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.connection.ClientRegistry;
 import io.tidemark.server.http.NodeMetrics.Sample;
@@ -91,6 +92,9 @@ public record MonitoringRoutes(
     }
 
     private Response readReadiness() {
+        if (service.requiresRestore()) {
+            return Response.createText(HTTP_UNAVAILABLE, RestoreRequirement.STATUS + "\n");
+        }
         return service.isReady()
                 ? Response.createText(HTTP_OK, "ready\n")
                 : Response.createText(HTTP_UNAVAILABLE, "not ready\n");
@@ -101,6 +105,10 @@ public record MonitoringRoutes(
         ReplicaCounters counters = replica.getCounters();
         return List.of(
                 new Sample("ready", service.isReady() ? 1 : 0, "1 if the node is ready"),
+                new Sample(
+                        "restore_required",
+                        service.requiresRestore() ? 1 : 0,
+                        "1 once a group has lost committed entries"),
                 new Sample("leader", replica.isLeader() ? 1 : 0, "1 if the node leads its group"),
                 new Sample("recovering", replica.isRecovering() ? 1 : 0, "1 until a restarted node has caught up"),
                 new Sample("term", counters.term(), "Latest term with a known leader"),

@@ -71,14 +71,18 @@ public final class SharedConnections {
     }
 
     /**
-     * Makes {@code loop} the owner, and sets the listener of its {@code connections}.
+     * Makes {@code loop} the owner.
      *
      * @return the poller that sends. It runs before that of {@code connections}
      */
-    public Poller attachOwner(EventLoop loop, TcpNetwork connections, Network.Listener listener) {
+    public Poller attachOwner(EventLoop loop, TcpNetwork connections) {
         ownerLoop = loop;
-        connections.setListener(new EventForwarder(listener));
         return new Sender(connections);
+    }
+
+    /** Returns the listener of the owner's connections, which calls {@code listener} and those of {@link #addListener}. */
+    public Network.Listener createOwnerListener(Network.Listener listener) {
+        return new EventForwarder(listener);
     }
 
     private boolean enqueueMessage(int address, DirectBuffer buffer, int offset, int length) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
@@ -33,6 +34,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     private final List<BatchIntake> intakes = new ArrayList<>();
     private final ReplicaExtensions extensions = new ReplicaExtensions();
     private @Nullable LeaderLink leaderLink;
+    private BooleanSupplier restoreCondition = () -> false;
 
     RoleService(ServiceContext context) {
         group = context.getGroup();
@@ -67,11 +69,21 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     /** Returns whether the replica has caught up with a leader and its group can accept requests. */
     public boolean isReady() {
         Replica<?> replica = getReplica();
-        return !replica.isReplaying()
+        return !requiresRestore()
+                && !replica.isReplaying()
                 && !replica.isLagging()
                 && !replica.isHistoryIncomplete()
                 && replica.canGroupCommit()
                 && replica.getAppliedIndex() > 0;
+    }
+
+    public final void setRestoreCondition(BooleanSupplier condition) {
+        restoreCondition = condition;
+    }
+
+    /** Returns whether some group of the cluster has lost committed entries. */
+    public final boolean requiresRestore() {
+        return restoreCondition.getAsBoolean();
     }
 
     /** Returns false while a command, such as the addition of a member, may have completed without this group. */

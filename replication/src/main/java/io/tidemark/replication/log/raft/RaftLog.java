@@ -47,6 +47,7 @@ public final class RaftLog implements ReplicatedLog {
     private final RaftContext context;
     private final Recovery recovery;
     private final Election election;
+    private final LossDetector lossDetector;
     private final Applier applier;
     private final SnapshotTransfer snapshotTransfer;
     private final HistorySource historySource;
@@ -75,6 +76,7 @@ public final class RaftLog implements ReplicatedLog {
         context = new RaftContext(node, config, environment);
         recovery = new Recovery(context, clock.nanoTime());
         election = new Election(context, recovery);
+        lossDetector = new LossDetector(context);
         applier = new Applier(context, disk, host);
         localDelays = new LocalDelays(context.log, environment.threadCpuClock(), clock.nanoTime());
         peerMonitor = new PeerMonitor(context, localDelays, clock.nanoTime());
@@ -303,6 +305,7 @@ public final class RaftLog implements ReplicatedLog {
     private void pollMonitor(long nowNs) {
         localDelays.recordSyncProgress(nowNs);
         if (nowNs >= peerMonitor.getNextRoundNs()) {
+            lossDetector.poll(nowNs);
             context.applyLag.endRound();
             context.snapshotDeadline.endRound();
             peerMonitor.runRound(leader != null && leader.isCommitStalled(), nowNs);
@@ -452,6 +455,7 @@ public final class RaftLog implements ReplicatedLog {
             election.scheduleCampaign(isPreferred ? nowNs : nowNs + context.responseTimeoutNs);
         }
         recovery.onTermResponse(peer, response);
+        lossDetector.onTermResponse(peer, response);
     }
 
     private void onAppend(int peer, AppendDecoder append, int recordsLength, long nowNs) {

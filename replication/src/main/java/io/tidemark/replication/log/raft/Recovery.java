@@ -115,6 +115,7 @@ final class Recovery {
                 .beginMessage(responseEncoder)
                 .nonce(request.nonce())
                 .term(context.getTerm())
+                .lastIndex(context.log.getLastIndex())
                 .flags()
                 .clear()
                 .termKnown(isTermKnown);

@@ -1,6 +1,7 @@
 package io.tidemark.replication.log.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.wal.WriteAheadLog;
@@ -120,7 +121,26 @@ class RaftRecoveryTest {
 
         group.cluster.startStoppedNodes();
 
+        assertThatThrownBy(this::assertNoLeaderEmerges)
+                .hasStackTraceContaining("has lost committed entries: none of its three logs");
+        assertThat(group.hasLeader()).isFalse();
+    }
+
+    @Test
+    void twoDamagedLogsProveNoLossWhileTheThirdReplicaIsDown() {
+        group.runLoad(100, 100);
+        group.runForMs(200);
+        group.cluster.getNodes().forEach(SimulatedNode::crashProcess);
+        for (SimulatedNode<?> node : List.of(first, second)) {
+            damageFirstSegment(node);
+            node.startProcess();
+        }
         assertNoLeaderEmerges();
+
+        group.cluster.startStoppedNodes();
+
+        group.waitForConvergence();
+        assertThat(group.hasLeader()).isTrue();
     }
 
     @Test
