@@ -33,6 +33,8 @@
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone.options>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.*</errorprone.options>
+    <!-- Every main method sets the root locale. A module that runs in a member's JVM cannot, and sets this to ERROR. -->
+    <errorprone.defaultLocale>OFF</errorprone.defaultLocale>
   </properties>
 
   <dependencyManagement>
@@ -133,7 +135,7 @@
           <version>3.6.1</version>
           <configuration>
             <!-- Agrona 2 reads jdk.internal.misc.Unsafe. The tests end before C2 pays off (journal/test-time.md). -->
-            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -Xmx3g -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
+            <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED --enable-native-access=ALL-UNNAMED -Xmx3g -XX:TieredStopAtLevel=1 -XX:+UseSerialGC</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <!-- One JVM for every eight cores, and at least one. -->
             <forkCount>0.125C</forkCount>
@@ -256,6 +258,7 @@
                 </manifest>
                 <manifestEntries>
                   <Add-Opens>java.base/jdk.internal.misc</Add-Opens>
+                  <Enable-Native-Access>ALL-UNNAMED</Enable-Native-Access>
                 </manifestEntries>
               </archive>
             </configuration>
@@ -345,7 +348,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone.options} -Xep:NullAway:ERROR -Xep:RequireExplicitNullMarking:OFF -XepOpt:NullAway:AnnotatedPackages=io.tidemark -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin</arg>
+                    <arg>${errorprone.options} -Xep:DefaultLocale:${errorprone.defaultLocale} -Xep:NullAway:ERROR -Xep:RequireExplicitNullMarking:OFF -XepOpt:NullAway:AnnotatedPackages=io.tidemark -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Spec,picocli.CommandLine.Mixin</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -10,6 +10,10 @@
   <artifactId>tidemark-client</artifactId>
   <description>The Java client library</description>
 
+  <properties>
+    <errorprone.defaultLocale>ERROR</errorprone.defaultLocale>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>

@@ -10,6 +10,10 @@
   <artifactId>tidemark-protocol</artifactId>
   <description>The SBE schemas, reason codes and framing</description>
 
+  <properties>
+    <errorprone.defaultLocale>ERROR</errorprone.defaultLocale>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.agrona</groupId>

@@ -13,6 +13,24 @@
     <file>
       <source>${project.build.directory}/tidemark.jar</source>
     </file>
+    <file>
+      <source>${project.basedir}/../verifier/run</source>
+      <outputDirectory>verifier</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>${project.basedir}/../verifier/target/tidemark.jar</source>
+      <destName>tidemark-verifier.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../model/run</source>
+      <outputDirectory>model</outputDirectory>
+      <fileMode>0755</fileMode>
+    </file>
+    <file>
+      <source>${project.basedir}/../model/target/tidemark.jar</source>
+      <destName>tidemark-model.jar</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>

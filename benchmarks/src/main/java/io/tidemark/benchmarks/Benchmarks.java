@@ -9,6 +9,7 @@ import io.tidemark.benchmarks.load.LoadCommand;
 import io.tidemark.benchmarks.peer.PeerCommand;
 import io.tidemark.benchmarks.scenario.ScenariosCommand;
 import io.tidemark.cli.Tidemark;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -39,6 +40,7 @@ public final class Benchmarks {
     private Benchmarks() {}
 
     public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
         System.exit(createCommandLine().execute(arguments));
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.cli;
 import io.tidemark.cli.desk.DeskCommand;
 import io.tidemark.protocol.Release;
 import java.util.List;
+import java.util.Locale;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -37,6 +38,7 @@ public final class Tidemark {
     private Tidemark() {}
 
     public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
         // Building the options of every subcommand is a large part of a node's start, so only the named one is built.
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0

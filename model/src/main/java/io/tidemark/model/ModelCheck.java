@@ -44,6 +44,7 @@ public final class ModelCheck implements Callable<Integer> {
     boolean isHelpRequested;
 
     public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
         System.exit(new CommandLine(new ModelCheck()).execute(arguments));
     }
 

@@ -68,15 +68,16 @@ public final class Node implements AutoCloseable {
         List<ReplicaDefinition> replicas = topology.listReplicas(config);
         tlsContext = topology.createNodeTlsContext(replicas.get(0));
         try {
+            var digests = new OpeningDigests(topology);
             for (ReplicaDefinition replica : replicas) {
-                resources.add(lockDataDirectory(topology, replica));
+                resources.add(digests.lockDataDirectory(replica));
                 LogOwnerFile.checkOwner(replica.dataDirectory(), replica.name(), config.name());
                 AdminJson.warmUp(topology.layout().getRole(replica.getGroup()));
             }
             if (tlsContext != null) {
                 TlsWarmUp.runHandshake(tlsContext);
             }
-            openLoops(createContext(replicas), lostReplicas);
+            openLoops(createContext(replicas), digests.computeDigest(NodeSettings.STATE_MACHINE_VERSION), lostReplicas);
         } catch (IOException | RuntimeException e) {
             close();
             throw e;
@@ -91,8 +92,9 @@ public final class Node implements AutoCloseable {
         if (Files.isDirectory(process.dataDirectory())) {
             try (var locks = new Resources()) {
                 lockProcessDirectory(topology, process, locks);
+                var digests = new OpeningDigests(topology);
                 for (ReplicaDefinition replica : topology.listReplicas(process)) {
-                    locks.add(lockDataDirectory(topology, replica));
+                    locks.add(digests.lockDataDirectory(replica));
                     LogOwnerFile.checkOwner(replica.dataDirectory(), replica.name(), process.name());
                 }
                 SharedLog.releaseReplicas(process, topology.listReplicas(process));
@@ -153,15 +155,6 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() {
         resources.close();
-    }
-
-    private static DataDirectoryLock lockDataDirectory(Topology topology, ReplicaDefinition replica)
-            throws IOException {
-        var settings = new NodeSettings(topology, replica);
-        return new DataDirectoryLock(
-                replica.dataDirectory(),
-                settings.describeOwner(NodeSettings.STATE_MACHINE_VERSION),
-                settings.describePreviousOwners());
     }
 
     /** A process of one replica uses that replica's directory, and its lock. */
@@ -235,7 +228,7 @@ public final class Node implements AutoCloseable {
     }
 
     /** Each loop's replicas read their logs on a thread of their own. */
-    private void openLoops(ProcessContext process, IntUnaryOperator lostReplicas) throws IOException {
+    private void openLoops(ProcessContext process, long openingDigest, IntUnaryOperator lostReplicas) {
         var secret = new SecretKeySpec(process.credentials().getPeerSecret(), "HmacSHA256");
         var routersByReplica = new MessageRouter[topology.nodes().size()];
         List<CompletableFuture<ReplicaLoop>> openedLoops = new ArrayList<>();
@@ -245,11 +238,7 @@ public final class Node implements AutoCloseable {
                     .map(replica -> new NodeSettings(topology, replica, lostReplicas.applyAsInt(replica.getGroup())))
                     .toList();
             var identity = new PeerIdentity(
-                    replicaIds.get(0),
-                    topology.nodes().size(),
-                    topology.clusterId(),
-                    settings.get(0).computeOpeningDigest(NodeSettings.STATE_MACHINE_VERSION),
-                    secret);
+                    replicaIds.get(0), topology.nodes().size(), topology.clusterId(), openingDigest, secret);
             openedLoops.add(CompletableFuture.supplyAsync(
                     () -> {
                         try {

@@ -1,6 +1,5 @@
 package io.tidemark.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.escrow.OpeningAllocation;
@@ -14,20 +13,10 @@ import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Setting;
-import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.session.ServiceContext;
-import io.tidemark.upgrade.FrozenRelease;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.security.DigestOutputStream;
-import java.security.MessageDigest;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Derives the configuration of each part of one node from the topology.
@@ -75,37 +64,6 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 topology.tuning(),
                 createReplicaConfig(maxRetentionBytes),
                 environment);
-    }
-
-    /** Hashes everything besides the log on which the nodes of a cluster must agree. */
-    long computeOpeningDigest(int stateMachineVersion) throws IOException {
-        MessageDigest digest = Tokens.createSha256();
-        Files.copy(topology.exchangeFile(), new DigestOutputStream(OutputStream.nullOutputStream(), digest));
-        List<Object> sharedSettings = List.of(
-                stateMachineVersion,
-                topology.layout().shardCount(),
-                topology.tuning().getText(Setting.PARK_TIMEOUT_MS));
-
-        return ByteBuffer.wrap(digest.digest(sharedSettings.toString().getBytes(UTF_8)))
-                .getLong();
-    }
-
-    /** Returns the line with which a release of {@code stateMachineVersion} marks this node's data directory. */
-    String describeOwner(int stateMachineVersion) throws IOException {
-        return "node %s of cluster %016x with opening digest %016x and state machine version %d"
-                .formatted(
-                        node.name(),
-                        topology.clusterId(),
-                        computeOpeningDigest(stateMachineVersion),
-                        stateMachineVersion);
-    }
-
-    List<String> describePreviousOwners() throws IOException {
-        List<String> owners = new ArrayList<>();
-        for (FrozenRelease release : FrozenRelease.values()) {
-            owners.add(describeOwner(release.getStateMachineVersion()));
-        }
-        return owners;
     }
 
     Access getMetricsAccess() {

@@ -23,6 +23,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The behaviour of the cluster commands that needs no running node. */
 class ClusterCommandTest {
@@ -182,6 +184,36 @@ class ClusterCommandTest {
                         "RequiresMountsFor=/srv/risk/nodes/ledger-0-b/archive",
                         "ExecStart=/opt/tidemark/tidemark node --config /srv/risk/cluster.toml --id node-1");
         assertThat(Topology.read(bundle.resolve("cluster.toml")).processes()).hasSize(3);
+    }
+
+    /** B529 */
+    @ParameterizedTest
+    @CsvSource({"/mnt/fast/risk, /mnt/fast/risk", "../risk-data, /var/lib/risk-data"})
+    void unitMayWriteToAConfiguredDataDirectory(String configuredPath, String hostPath) throws IOException {
+        int basePort = ForkPorts.findFreeRange(new GroupLayout(1, 1, 1));
+        runClusterCommand(
+                        "init",
+                        "--exchange",
+                        exchangeDirectory,
+                        "--hosts",
+                        "127.0.0.1,127.0.0.2,127.0.0.3",
+                        "--base-port",
+                        basePort)
+                .assertSuccess();
+        Path topologyFile = dataDirectory.resolve("cluster.toml");
+        Files.writeString(
+                topologyFile,
+                Files.readString(topologyFile)
+                        .replaceFirst("(?m)^data_directory = .*", "data_directory = '" + configuredPath + "'"));
+
+        runClusterCommand("place", "--nodes", 3).assertSuccess();
+
+        List<String> unit =
+                Files.readAllLines(dataDirectory.resolve("hosts/127.0.0.2/systemd/tidemark-node-1.service"));
+        assertThat(unit).contains("RequiresMountsFor=" + hostPath + "/node-1");
+        assertThat(unit)
+                .filteredOn(line -> line.startsWith("ReadWritePaths="))
+                .containsExactly("ReadWritePaths=/var/lib/tidemark", "ReadWritePaths=" + hostPath);
     }
 
     @Test

@@ -14,6 +14,8 @@ import java.time.Instant;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The launcher script, with stand-ins for {@code java} and {@code mvn} that show how they were called. */
 class LauncherTest {
@@ -37,6 +39,20 @@ class LauncherTest {
         assertThat(runLauncher(0))
                 .endsWith("-jar\n" + home.resolve("tidemark.jar") + "\ntwo words\n")
                 .doesNotContain("building");
+    }
+
+    /** B531 */
+    @ParameterizedTest
+    @ValueSource(strings = {"verifier", "model"})
+    void archiveHasTheJarThatARunScriptStarts(String module) throws Exception {
+        Path script = Files.createDirectory(home.resolve(module)).resolve("run");
+        Files.copy(Path.of("..", module, "run"), script, StandardCopyOption.COPY_ATTRIBUTES);
+        String jarName = "tidemark-" + module + ".jar";
+
+        assertThat(runProgram(script, 0)).endsWith("-jar\n" + home.resolve(jarName) + "\ntwo words\n");
+        assertThat(Path.of("../cli/src/assembly/archive.xml"))
+                .content()
+                .contains(module + "/run<", ">" + jarName + "<");
     }
 
     @Test
@@ -71,8 +87,11 @@ class LauncherTest {
     }
 
     private String runLauncher(int expectedExitCode) throws Exception {
-        var builder =
-                new ProcessBuilder(directory.resolve("bin/link").toString(), "two words").redirectErrorStream(true);
+        return runProgram(directory.resolve("bin/link"), expectedExitCode);
+    }
+
+    private String runProgram(Path program, int expectedExitCode) throws Exception {
+        var builder = new ProcessBuilder(program.toString(), "two words").redirectErrorStream(true);
         builder.environment().put("JAVA_HOME", directory.toString());
         builder.environment().put("PATH", directory.resolve("bin") + File.pathSeparator + System.getenv("PATH"));
         Process launcher = builder.start();

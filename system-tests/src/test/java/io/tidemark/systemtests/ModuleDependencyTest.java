@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -88,6 +89,20 @@ class ModuleDependencyTest {
                 .orShould()
                 .callMethod(Instant.class, "now")
                 .check(CLASSES);
+    }
+
+    /** B528: otherwise stored and parsed text has the digits and case rules of the host's locale, also that of libraries. */
+    @Test
+    void everyProgramSetsTheDefaultLocale() {
+        assertThat(CLASSES.stream()
+                        .flatMap(type -> type.getMethods().stream())
+                        .filter(method -> method.getName().equals("main")))
+                .isNotEmpty()
+                .allSatisfy(main -> assertThat(main.getMethodCallsFromSelf())
+                        .as("calls of %s", main.getFullName())
+                        .anyMatch(call -> call.getTarget()
+                                .getFullName()
+                                .equals("java.util.Locale.setDefault(java.util.Locale)")));
     }
 
     private static String[] toPackages(String modules) {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -60,7 +61,7 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
             NoNewPrivileges=yes
             PrivateTmp=yes
             ProtectSystem=strict
-            ReadWritePaths=%5$s
+            %8$s
             """;
 
     private static final String TARGET_UNIT = """
@@ -75,12 +76,8 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
 
     /** Refuses characters that a unit file would interpret. */
     public HostBundles {
-        for (Path directory : List.of(installDirectory, stateDirectory)) {
-            if (!directory.toString().matches("/[A-Za-z0-9_./-]+")) {
-                throw new InvalidInputException("directory " + Decimals.quote(directory.toString())
-                        + " must be an absolute path of the characters A-Z a-z 0-9 _ . - /");
-            }
-        }
+        checkUnitPath(installDirectory);
+        checkUnitPath(stateDirectory);
         if (!user.matches("[a-z_][a-z0-9_-]{0,30}")) {
             throw new InvalidInputException("user " + Decimals.quote(user) + " is not a valid account name");
         }
@@ -139,30 +136,50 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
         return files;
     }
 
+    private static void checkUnitPath(Path directory) {
+        if (!directory.toString().matches("/[A-Za-z0-9_./-]+")) {
+            throw new InvalidInputException("directory " + Decimals.quote(directory.toString())
+                    + " must be an absolute path of the characters A-Z a-z 0-9 _ . - /");
+        }
+    }
+
     /** A dependency covers every mount point above its path, so a shard's is on its archive. */
-    private String formatMountDependencies(ClusterDirectory cluster, ProcessConfig node) {
-        Topology topology = cluster.topology();
+    private static Stream<Path> listMountedPaths(Topology topology, ProcessConfig node) {
         Stream<Path> replicaDirectories = topology.listReplicas(node).stream()
                 .map(replica -> topology.layout().getRole(replica.getGroup()) == Role.LEDGER
                         ? replica.getArchiveDirectory()
                         : replica.dataDirectory());
-        return Stream.concat(Stream.of(node.dataDirectory()), replicaDirectories)
-                .map(path -> path.startsWith(cluster.path())
-                        ? stateDirectory.resolve(cluster.path().relativize(path))
-                        : path)
-                .distinct()
-                .map(path -> "RequiresMountsFor=" + path)
-                .collect(Collectors.joining("\n"));
+        return Stream.concat(Stream.of(node.dataDirectory()), replicaDirectories);
+    }
+
+    /** A node creates the directories that have its own or a replica's name, so it writes to their parent. */
+    private Stream<Path> listWritablePaths(Topology topology, ProcessConfig node) {
+        Map<String, Path> directories = new TreeMap<>(Map.of(node.name(), node.dataDirectory()));
+        topology.listReplicas(node).forEach(replica -> directories.put(replica.name(), replica.dataDirectory()));
+        Stream<Path> paths = directories.entrySet().stream()
+                .map(entry -> entry.getValue().endsWith(entry.getKey())
+                        ? entry.getValue().getParent()
+                        : entry.getValue());
+        return Stream.concat(Stream.of(stateDirectory), paths.filter(path -> !path.startsWith(stateDirectory)));
+    }
+
+    private static String formatPathSettings(String key, Stream<Path> paths) {
+        List<Path> distinctPaths = paths.distinct().toList();
+        distinctPaths.forEach(HostBundles::checkUnitPath);
+        return distinctPaths.stream().map(path -> key + "=" + path).collect(Collectors.joining("\n"));
     }
 
     private void writeUnits(Path directory, ClusterDirectory cluster, List<ProcessConfig> nodes) throws IOException {
         for (Path unit : listServiceUnits(directory)) {
             Files.delete(unit);
         }
+        Topology hostTopology =
+                Topology.readAs(cluster.getTopologyFile(), stateDirectory.resolve(ClusterFiles.TOPOLOGY_FILE));
         List<String> unitNames = new ArrayList<>();
         for (ProcessConfig node : nodes) {
             String unitName = "tidemark-" + node.name() + ".service";
             String javaOptions = String.join(" ", NodeJavaOptions.listOptions(cluster.topology(), node));
+            ProcessConfig hostNode = hostTopology.getProcess(node.name());
             Files.writeString(
                     directory.resolve(unitName),
                     SERVICE_UNIT.formatted(
@@ -172,7 +189,8 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
                             installDirectory,
                             stateDirectory,
                             ClusterFiles.TOPOLOGY_FILE,
-                            formatMountDependencies(cluster, node)));
+                            formatPathSettings("RequiresMountsFor", listMountedPaths(hostTopology, hostNode)),
+                            formatPathSettings("ReadWritePaths", listWritablePaths(hostTopology, hostNode))));
             unitNames.add(unitName);
         }
         Files.writeString(directory.resolve("tidemark.target"), TARGET_UNIT.formatted(String.join(" ", unitNames)));

@@ -86,6 +86,7 @@ public final class NodeProcess {
                 config,
                 getPidFile().toAbsolutePath().resolveSibling(config.name() + ".directives")));
         command.add("--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
+        command.add("--enable-native-access=ALL-UNNAMED");
         command.addAll(extraJavaOptions);
         command.add(Tidemark.class.getName());
         command.addAll(listNodeArguments());

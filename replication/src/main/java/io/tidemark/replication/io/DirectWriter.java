@@ -1,11 +1,11 @@
 package io.tidemark.replication.io;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Queue;
@@ -65,10 +65,21 @@ final class DirectWriter implements Closeable {
     private static FileChannel openDirectChannel(Path file, FileChannel cachedChannel) {
         try {
             return PAGE_LENGTH % Files.getFileStore(file).getBlockSize() == 0
-                    ? FileChannel.open(file, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT)
+                    ? FileChannel.open(file, StandardOpenOption.WRITE, getDirectOption())
                     : cachedChannel;
         } catch (IOException | UnsupportedOperationException unsupported) {
             return cachedChannel;
+        }
+    }
+
+    /** Uses reflection, because javac 25 warns about a reference to this class, and no annotation suppresses that. */
+    private static OpenOption getDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException error) {
+            throw new IllegalStateException("the Java runtime lacks the module jdk.unsupported", error);
         }
     }
 }

@@ -39,7 +39,12 @@ public record Topology(
         @Nullable Path file) {
 
     public static Topology read(Path file) {
-        return new TopologyReader(file).readTopology();
+        return readAs(file, file);
+    }
+
+    /** Returns the topology that a copy of {@code file} at {@code location} has, with that copy's paths. */
+    public static Topology readAs(Path file, Path location) {
+        return new TopologyReader(file, location).readTopology();
     }
 
     /** Returns the state machines that replay the log entries of earlier releases. */

@@ -32,9 +32,9 @@ final class TopologyReader {
     private final Path file;
     private final Map<String, TomlTable> nodeTables = new HashMap<>();
 
-    TopologyReader(Path file) {
+    TopologyReader(Path file, Path location) {
         this.root = TomlTable.read(file, VERSION);
-        this.file = file.toAbsolutePath();
+        this.file = location.toAbsolutePath();
     }
 
     Topology readTopology() {

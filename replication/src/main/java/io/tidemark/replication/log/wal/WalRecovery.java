@@ -1,6 +1,7 @@
 package io.tidemark.replication.log.wal;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.util.Objects.requireNonNull;
 
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
@@ -10,9 +11,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.agrona.CloseHelper;
+import org.agrona.collections.IntArrayList;
 
 /**
  * Copies the frames of a {@link WriteAheadLog} to their segment files. All methods block.
@@ -24,14 +26,13 @@ import org.agrona.CloseHelper;
 public final class WalRecovery {
     private static final int WINDOW_LENGTH = 4 * WriteAheadLog.MAX_BATCH_LENGTH;
 
-    private record OpenSegment(long sequence, DiskFile file) {}
+    private record SegmentId(int replicaId, long sequence) {}
 
     private final Map<Integer, Disk> replicaDisks;
     private final boolean requiresAllReplicas;
     private final Map<Integer, Set<String>> fileNames = new HashMap<>();
 
-    /** One for each replica id, because a replica's consecutive frames mostly belong to one segment. */
-    private final Map<Integer, OpenSegment> openSegments = new LinkedHashMap<>();
+    private final Set<SegmentId> writtenSegments = new LinkedHashSet<>();
 
     private WalRecovery(Map<Integer, Disk> replicaDisks, boolean requiresAllReplicas) {
         this.replicaDisks = replicaDisks;
@@ -88,40 +89,58 @@ public final class WalRecovery {
         long size = file.getSize();
         ByteBuffer window =
                 ByteBuffer.allocate((int) Math.min(size, WINDOW_LENGTH)).order(LITTLE_ENDIAN);
-        try {
-            for (long start = WriteAheadLog.PAGE_LENGTH; start + WalFrame.HEADER_LENGTH < size; ) {
-                int length = file.read(start, window.clear());
-                // A frame that starts in the overlap is copied from the next window, which holds all of it.
-                int overlap = start + length < size ? WriteAheadLog.MAX_BATCH_LENGTH : WalFrame.HEADER_LENGTH;
-                start += copyWindow(window.flip(), length - overlap, generation);
+        for (long start = WriteAheadLog.PAGE_LENGTH; start + WalFrame.HEADER_LENGTH < size; ) {
+            int length = file.read(start, window.clear());
+            // A frame that starts in the overlap is copied from the next window, which holds all of it.
+            int overlap = start + length < size ? WriteAheadLog.MAX_BATCH_LENGTH : WalFrame.HEADER_LENGTH;
+            start += copyWindow(window.flip(), length - overlap, generation);
+        }
+        // A sync covers the writes through any descriptor, so only one file is open at a time.
+        for (SegmentId segment : writtenSegments) {
+            try (DiskFile segmentFile = openSegment(segment)) {
+                segmentFile.sync();
             }
-            for (OpenSegment segment : openSegments.values()) {
-                segment.file().sync();
-            }
-        } finally {
-            CloseHelper.closeAll(
-                    openSegments.values().stream().map(OpenSegment::file).toList());
         }
     }
 
     /** Copies the frames that start before {@code endOffset}, and returns the offset at which to continue. */
     private int copyWindow(ByteBuffer window, int endOffset, long generation) throws IOException {
+        // The padding of each page can hold frames of any older segment.
+        Map<SegmentId, IntArrayList> frameOffsets = new LinkedHashMap<>();
         int offset = 0;
         while (offset < endOffset) {
             if (WalFrame.isIntactAt(window, offset, generation)) {
                 WalFrame frame = WalFrame.readAt(window, offset);
+                frameOffsets
+                        .computeIfAbsent(
+                                new SegmentId(frame.replicaId(), frame.segmentSequence()), key -> new IntArrayList())
+                        .addInt(offset);
                 offset += WalFrame.computeLength(frame.content().remaining());
-                copyFrame(frame);
             } else {
                 offset += WalFrame.ALIGNMENT;
+            }
+        }
+        for (Map.Entry<SegmentId, IntArrayList> entry : frameOffsets.entrySet()) {
+            if (hasSegment(entry.getKey())) {
+                copySegmentFrames(entry.getKey(), window, entry.getValue().toIntArray());
             }
         }
         return offset;
     }
 
-    /** Skips a frame of another replica, and one whose segment has been trimmed or lost. */
-    private void copyFrame(WalFrame frame) throws IOException {
-        int replicaId = frame.replicaId();
+    private void copySegmentFrames(SegmentId segment, ByteBuffer window, int[] frameOffsets) throws IOException {
+        writtenSegments.add(segment);
+        try (DiskFile file = openSegment(segment)) {
+            for (int offset : frameOffsets) {
+                WalFrame frame = WalFrame.readAt(window, offset);
+                file.write(frame.fileOffset(), frame.content());
+            }
+        }
+    }
+
+    /** Returns false for a segment of another replica, and for one that has been trimmed or lost. */
+    private boolean hasSegment(SegmentId segment) throws IOException {
+        int replicaId = segment.replicaId();
         Disk disk = replicaDisks.get(replicaId);
         if (disk == null) {
             if (requiresAllReplicas) {
@@ -129,24 +148,16 @@ public final class WalRecovery {
                         "the write-ahead log has entries of the replica with id " + replicaId
                                 + ", which this process no longer runs; start and stop the process with its former topology first");
             }
-            return;
+            return false;
         }
-        OpenSegment segment = openSegments.get(replicaId);
-        if (segment == null || segment.sequence() != frame.segmentSequence()) {
-            if (!fileNames.containsKey(replicaId)) {
-                fileNames.put(replicaId, Set.copyOf(disk.listFiles()));
-            }
-            String name = SegmentStore.formatSegmentName(frame.segmentSequence());
-            if (!fileNames.getOrDefault(replicaId, Set.of()).contains(name)) {
-                return;
-            }
-            if (segment != null) {
-                segment.file().sync();
-                segment.file().close();
-            }
-            segment = new OpenSegment(frame.segmentSequence(), disk.openFile(name));
-            openSegments.put(replicaId, segment);
+        if (!fileNames.containsKey(replicaId)) {
+            fileNames.put(replicaId, Set.copyOf(disk.listFiles()));
         }
-        segment.file().write(frame.fileOffset(), frame.content());
+        return fileNames.getOrDefault(replicaId, Set.of()).contains(SegmentStore.formatSegmentName(segment.sequence()));
+    }
+
+    private DiskFile openSegment(SegmentId segment) throws IOException {
+        return requireNonNull(replicaDisks.get(segment.replicaId()))
+                .openFile(SegmentStore.formatSegmentName(segment.sequence()));
     }
 }

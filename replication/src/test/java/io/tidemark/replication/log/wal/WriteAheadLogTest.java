@@ -167,6 +167,29 @@ class WriteAheadLogTest {
         }
     }
 
+    /** B520: the padding of each later page repeats the frame of the older segment. */
+    @Test
+    void recoverySyncsEachSegmentOnce() throws IOException {
+        var disk = new SimulatedDisk(scheduler, random);
+        for (int sequence = 1; sequence <= 2; sequence++) {
+            disk.openFile(SegmentStore.formatSegmentName(sequence)).close();
+        }
+        byte[] content = new byte[64];
+        for (int batch = 0; batch < 6; batch++) {
+            assertThat(log.tryAppend(writers.get(0), 2, batch * content.length, content, 0, content.length))
+                    .isTrue();
+            if (batch < 2) {
+                assertThat(log.tryAppend(writers.get(0), 1, batch * content.length, content, 0, content.length))
+                        .isTrue();
+            }
+            log.writeBatch();
+        }
+
+        WalRecovery.emptyLog(logDisk, Map.of(0, disk));
+
+        assertThat(disk.getSyncCount()).isEqualTo(2);
+    }
+
     @Test
     void logWithEntriesOfAnotherReplicaIsNotEmptied() throws IOException {
         appendEntry(0, 100);
