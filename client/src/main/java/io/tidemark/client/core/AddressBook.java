@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.channels.Selector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -117,8 +118,8 @@ final class AddressBook {
         @Override
         public void onLogon(long seedClusterId) throws IOException {
             if (seedClusterId != clusterId) {
-                throw new IOException(
-                        "the seed belongs to cluster %016x, not %016x".formatted(seedClusterId, clusterId));
+                throw new IOException(String.format(
+                        Locale.ROOT, "the seed belongs to cluster %016x, not %016x", seedClusterId, clusterId));
             }
         }
 

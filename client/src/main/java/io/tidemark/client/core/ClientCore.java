@@ -21,6 +21,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -75,8 +76,11 @@ public final class ClientCore implements Closeable {
             throws IOException {
         ResumePoint resumePoint = options.resumePoint();
         if (resumePoint != null && resumePoint.clusterId() != directory.getClusterId()) {
-            throw new InvalidInputException("resumePoint belongs to cluster %016x, not %016x"
-                    .formatted(resumePoint.clusterId(), directory.getClusterId()));
+            throw new InvalidInputException(String.format(
+                    Locale.ROOT,
+                    "resumePoint belongs to cluster %016x, not %016x",
+                    resumePoint.clusterId(),
+                    directory.getClusterId()));
         }
         this.configByGroup = configByGroup;
         this.options = options;

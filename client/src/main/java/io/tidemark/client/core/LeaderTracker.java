@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.Selector;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -257,8 +258,8 @@ final class LeaderTracker {
         @Override
         public void onLogon(long clusterId) throws IOException {
             if (clusterId != expectedClusterId) {
-                throw new ProtocolException(
-                        "the node belongs to cluster %016x, not %016x".formatted(clusterId, expectedClusterId));
+                throw new ProtocolException(String.format(
+                        Locale.ROOT, "the node belongs to cluster %016x, not %016x", clusterId, expectedClusterId));
             }
             reconnectDelayNs = 0;
             hasLoggedOn = true;

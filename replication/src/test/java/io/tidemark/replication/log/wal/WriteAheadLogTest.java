@@ -175,7 +175,7 @@ class WriteAheadLogTest {
             disk.openFile(SegmentStore.formatSegmentName(sequence)).close();
         }
         byte[] content = new byte[64];
-        for (int batch = 0; batch < 6; batch++) {
+        for (long batch = 0; batch < 6; batch++) {
             assertThat(log.tryAppend(writers.get(0), 2, batch * content.length, content, 0, content.length))
                     .isTrue();
             if (batch < 2) {
