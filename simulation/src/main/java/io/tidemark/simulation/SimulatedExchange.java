@@ -20,6 +20,7 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.LogFactory;
@@ -69,6 +70,7 @@ public final class SimulatedExchange {
     private Tuning tuning = Tuning.DEFAULTS;
     private final List<GroupMonitor> monitors = new ArrayList<>();
     private final List<CommitListener> commitListeners = new ArrayList<>();
+    private final List<MessageListener> messageListeners = new ArrayList<>();
     private final List<AuditedEvent> events = new ArrayList<>();
     private final Map<Integer, Archiver> archiversByNode = new HashMap<>();
     private ArchiveConfig archiveConfig = ArchiveConfig.DEFAULT;
@@ -118,6 +120,10 @@ public final class SimulatedExchange {
 
     public void addCommitListener(CommitListener listener) {
         commitListeners.add(listener);
+    }
+
+    public void addMessageListener(MessageListener listener) {
+        messageListeners.add(listener);
     }
 
     /** Adds a {@link SnapshotCheck} to every group. */
@@ -341,7 +347,12 @@ public final class SimulatedExchange {
 
     private GroupMonitor createMonitor(int group) {
         var output = new OutputDigest(sessions.get(group));
-        return new GroupMonitor(group, layout, createState(group, output), output, this::onCommit);
+        MessageSink observer = (destination, buffer, offset, length) ->
+                messageListeners.forEach(listener -> listener.onMessage(group, destination, buffer, offset));
+        var state = new ReplicatedState<>(
+                layout.getGroupCount(),
+                outbox -> createStateMachine(group, new ObservedOutbox(outbox, observer), output));
+        return new GroupMonitor(group, layout, state, output, this::onCommit);
     }
 
     private ReplicatedState<StateMachine> createState(int group, OutputDigest output) {

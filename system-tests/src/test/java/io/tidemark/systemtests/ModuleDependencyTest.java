@@ -6,6 +6,8 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -13,6 +15,8 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +31,14 @@ class ModuleDependencyTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.tidemark");
+
+    /** The classes in a frozen package that are not from the release's jar. */
+    private static final DescribedPredicate<JavaClass> IMPORTERS = DescribedPredicate.describe(
+            "are importers",
+            type -> type.getName().startsWith("io.tidemark.frozen.")
+                    && Files.exists(Path.of(
+                            "../upgrade/src/main/java",
+                            type.getName().replace('.', '/').replaceFirst("\\$.*", "") + ".java")));
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
@@ -50,9 +62,20 @@ class ModuleDependencyTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(toPackages(module))
+                .and(not(IMPORTERS))
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.tidemark..")
                         .and(not(resideInAnyPackage(toPackages(module + " " + allowedModules)))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void importersUseNoClassOfTodaysStateMachines() {
+        noClasses()
+                .that(IMPORTERS)
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.tidemark..")
+                        .and(not(resideInAnyPackage(toPackages("frozen upgrade protocol")))))
                 .check(CLASSES);
     }
 

@@ -106,11 +106,11 @@ class StoredDataTest {
         }
     }
 
-    /** Release 0.1.0 did not ask a client to confirm its reports. The client of 0.3.0's fixture had confirmed only the first. */
+    /** Release 0.1.0 did not ask a client to confirm its reports. The clients of the two latest fixtures had confirmed only the first. */
     private static List<String> listUnconfirmedReports(Path fixture) {
         return switch (fixture.getFileName().toString()) {
             case "0.1.0.zip" -> List.of("97=Y|150=0|11=first", "97=Y|150=5|11=second");
-            case "0.3.0.zip" -> List.of("97=Y|150=5|11=second");
+            case "0.3.0.zip", "0.4.0.zip" -> List.of("97=Y|150=5|11=second");
             default -> List.of();
         };
     }
