@@ -64,6 +64,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/NewMember' } } }
@@ -299,6 +301,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/CloseExemption' } } }
@@ -314,6 +318,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       responses:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
@@ -326,6 +332,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/member'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/NewToken' } } }
@@ -340,6 +348,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/NewAccounts' } } }
@@ -355,6 +365,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/contract'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Mark' } } }
@@ -370,6 +382,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/MarginRate' } } }
@@ -385,6 +399,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/PositionLimit' } } }
@@ -400,6 +416,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/MaxOrderQuantity' } } }
@@ -415,6 +433,8 @@ paths:
       parameters:
         - $ref: '#/components/parameters/product'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Halt' } } }
@@ -429,6 +449,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Halt' } } }
@@ -443,6 +465,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Listings' } } }
@@ -457,6 +481,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/PriceLimits' } } }
@@ -472,6 +498,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/limitScope'
         - $ref: '#/components/parameters/limitOwner'
+        - $ref: '#/components/parameters/partial'
         - $ref: '#/components/parameters/limit'
       responses:
         '200':
@@ -489,11 +516,22 @@ paths:
           description: Success
           headers:
             Tidemark-Ledger-Time:
-              description: >-
-                The time of this list. A change that repeats the header is rejected if another has since changed the same setting.
+              description: The time of this list, for the header of the same name in a change
               schema: { type: string }
           content:
             application/json: { schema: { $ref: '#/components/schemas/KillSwitchPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /ledger-time:
+    get:
+      operationId: getLedgerTime
+      summary: The nanoseconds on the ledger's clock, for the header Tidemark-Ledger-Time
+      tags: [operator]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema: { type: object, required: [ledger_time], properties: { ledger_time: { type: string } } }
         default: { $ref: '#/components/responses/Error' }
   /kill-switches/{scope}/{id}:
     put:
@@ -504,6 +542,8 @@ paths:
         - $ref: '#/components/parameters/scope'
         - $ref: '#/components/parameters/id'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/KillSwitchState' } } }
@@ -518,6 +558,8 @@ paths:
       tags: [operator]
       parameters:
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/Settlement' } } }
@@ -559,6 +601,7 @@ paths:
       summary: Commands and transfers, newest first
       tags: [read_only]
       parameters:
+        - $ref: '#/components/parameters/partial'
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/limit'
       responses:
@@ -585,6 +628,8 @@ paths:
       operationId: getMemberOverview
       summary: All members' figures as of their latest correction, cached for 1 s
       tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/partial'
       responses:
         '200':
           description: Success
@@ -629,7 +674,7 @@ components:
     partial:
       name: partial
       in: query
-      description: Skips an unreachable gateway and names it in `unreachable_groups`, instead of failing with status 503
+      description: Skips an unreachable gateway or shard and names it in `unreachable_groups`, instead of failing with status 503
       schema: { type: boolean, default: false }
     format: { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
@@ -640,6 +685,20 @@ components:
       in: header
       description: A repetition with the same key gets the first result and changes nothing. Random if omitted.
       schema: { type: string, pattern: '^[A-Za-z0-9_.:-]{1,128}$' }
+    ledgerTime:
+      name: Tidemark-Ledger-Time
+      in: header
+      description: >-
+        A ledger time from before the decision. The change is rejected if another sender has since changed the same setting,
+        unless it is a block, a halt or the revocation of an exemption. Default: when the node reads the request.
+      schema: { type: string }
+    decisionOrder:
+      name: Tidemark-Decision-Order
+      in: header
+      description: >-
+        `SENDER:NUMBER`, with a number that increases with each decision. Of a user's changes with one sender, the highest
+        number stands, in whichever order they arrive.
+      schema: { type: string, pattern: '^[!-~]{1,128}:[0-9]+$' }
   responses:
     Completed:
       description: The change is in force everywhere
@@ -666,6 +725,15 @@ components:
       properties:
         error: { type: string }
         reason: { type: string }
+        repetition: { $ref: '#/components/schemas/Repetition' }
+    Repetition:
+      description: Only in the response to a request whose key or `transfer_id` was already used. The rest is the first request's result.
+      type: object
+      additionalProperties: false
+      required: [first_time_us, superseded]
+      properties:
+        first_time_us: { type: [integer, 'null'], format: int64, description: Unix time. Null for a transfer from before release 0.5.0 }
+        superseded: { type: boolean, description: Whether a later command has changed the same setting }
     User:
       type: object
       additionalProperties: false
@@ -841,6 +909,7 @@ components:
         description: { type: string }
         status: { type: string, enum: [in_progress, completed, rejected] }
         detail: { type: string }
+        repetition: { $ref: '#/components/schemas/Repetition' }
     LatencyBucket:
       description: Accepted orders between the previous bound and this one, since the leader's process started.
       type: object
@@ -879,6 +948,7 @@ components:
       properties:
         transfer_id: { type: integer, format: int64 }
         amount: { $ref: '#/components/schemas/Money' }
+        repetition: { $ref: '#/components/schemas/Repetition', readOnly: true }
     NewAccount:
       type: object
       additionalProperties: false
@@ -1055,6 +1125,7 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/Limit' } }
         next_cursor: { type: [string, 'null'] }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     KillSwitchPage:
       type: object
       additionalProperties: false
@@ -1169,6 +1240,7 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/Change' } }
         next_cursor: { type: [string, 'null'] }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     MemberOverview:
       type: object
       additionalProperties: false
@@ -1176,6 +1248,7 @@ components:
       properties:
         time_us: { type: integer, format: int64 }
         rows: { type: array, items: { $ref: '#/components/schemas/Member' } }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
     GatewayOverview:
       type: object
       additionalProperties: false

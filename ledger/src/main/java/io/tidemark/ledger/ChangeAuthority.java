@@ -104,7 +104,7 @@ final class ChangeAuthority {
             probedSettlement =
                     new ProbedSettlement(changeCount, shard.getNowNs() + PROBE_TIMEOUT_NS, request.command());
         } else if (plan != null) {
-            decisions.addDecision(request.command(), command.getChecksum(), shard.getReferenceData(), shard.getNowNs());
+            decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
             startRollout(request.key(), plan);
         }
     }
@@ -156,6 +156,10 @@ final class ChangeAuthority {
                 .findFirst()
                 .map(rollout -> change.withStatus(change.status(), rollout.describeProgress(shard.layout)))
                 .orElseThrow();
+    }
+
+    boolean isSuperseded(Command command) {
+        return decisions.isOverwritten(command, shard.getReferenceData());
     }
 
     long getNextDeadlineNs() {
@@ -242,11 +246,7 @@ final class ChangeAuthority {
         if (plan == null) {
             review.abandonReview();
         } else {
-            decisions.addDecision(
-                    settlement.command(),
-                    ParsedCommand.computeChecksum(settlement.command()),
-                    shard.getReferenceData(),
-                    shard.getNowNs());
+            decisions.addSettlement(shard.getNowNs());
             // Recorded now, while the contracts that this settlement expires still count.
             changeLog.addRemark(probe.key, imbalance.describeContracts(shard.getReferenceData()));
             startRollout(probe.key, plan);

@@ -9,14 +9,18 @@ import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.DecisionOrder;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GatewayActivity;
+import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerProgress;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.admin.TransferRecord;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.IOException;
@@ -25,8 +29,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +48,11 @@ public final class RiskDesk extends MemberQueries {
     /** Exceeds the longest correction cycle. */
     private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(3);
 
+    /** The process is one sender, so its calls apply in the order of their starts, through any of its clients. */
+    private static final String SENDER = UUID.randomUUID().toString();
+
+    private static final AtomicLong DECISION_COUNT = new AtomicLong();
+
     private final OperatorClient client;
 
     public RiskDesk(OperatorClient client) {
@@ -50,7 +62,8 @@ public final class RiskDesk extends MemberQueries {
 
     /** Commits {@code command} once per {@code key}, without waiting for it to be in force. */
     public Change submitCommand(String key, Command command) throws IOException {
-        return calls.callAuthority(new LedgerRequest.Submit(key, command, readLedgerTime()));
+        DecisionOrder order = createDecisionOrder();
+        return calls.callAuthority(new LedgerRequest.Submit(key, command, readLedgerTime(), order));
     }
 
     /** Returns the time against which shard 0 detects a command that a later one has overtaken. */
@@ -63,14 +76,27 @@ public final class RiskDesk extends MemberQueries {
      * cause, completed, or after {@link #COMPLETION_TIMEOUT} still in progress with the names of the awaited groups.
      */
     public Change executeCommand(String key, Command command) throws IOException {
-        return executeCommand(key, command, readLedgerTime());
+        return awaitCompletion(submitCommand(key, command));
     }
 
     /** Like {@link #executeCommand(String, Command)}, for a command that was decided at an earlier {@link #readLedgerTime}. */
     public Change executeCommand(String key, Command command, long decisionTimeNs) throws IOException {
+        return executeCommand(new LedgerRequest.Submit(key, command, decisionTimeNs, createDecisionOrder()));
+    }
+
+    /** Like {@link #executeCommand(String, Command)}, for a command that another sender has decided. */
+    public Change executeCommand(LedgerRequest.Submit request) throws IOException {
+        return awaitCompletion(calls.callAuthority(request));
+    }
+
+    private static DecisionOrder createDecisionOrder() {
+        return new DecisionOrder(SENDER, DECISION_COUNT.incrementAndGet());
+    }
+
+    private Change awaitCompletion(Change submitted) throws IOException {
         return GroupCalls.pollUntil(
-                calls.callAuthority(new LedgerRequest.Submit(key, command, decisionTimeNs)),
-                () -> getChange(key),
+                submitted,
+                () -> getChange(submitted.key()),
                 change -> change.status() != Change.Status.IN_PROGRESS,
                 COMPLETION_TIMEOUT);
     }
@@ -91,14 +117,42 @@ public final class RiskDesk extends MemberQueries {
         return calls.callAuthority(new LedgerRequest.GetChange(key));
     }
 
+    /** Returns whether a command was submitted with {@code key}, so that the next one would be a repetition. */
+    public boolean isKeyUsed(String key) throws IOException {
+        try {
+            getChange(key);
+            return true;
+        } catch (InvalidInputException unknownKey) {
+            return false;
+        }
+    }
+
+    /** Returns whether a different command has since changed what the completed {@code command} set. */
+    public boolean isSuperseded(Command command) throws IOException {
+        return calls.callAuthority(new LedgerRequest.IsSuperseded(command));
+    }
+
+    public TransferRecord getTransfer(String member, long transferId) throws IOException {
+        return GroupCalls.awaitResult(client.getTransfer(member, transferId));
+    }
+
     /**
      * Lists commands and transfers, newest first.
      *
      * @param beforeTimeUs {@code Long.MAX_VALUE} for the first page, then the time of the previous page's last row
      */
     public List<Change> listChanges(long beforeTimeUs, int maxCount) throws IOException {
-        return calls.callShards(new LedgerRequest.ListChanges(beforeTimeUs, maxCount))
-                .sorted(Comparator.comparingLong(Change::timeUs).reversed())
+        return selectNewest(calls.callShards(new LedgerRequest.ListChanges(beforeTimeUs, maxCount)), maxCount);
+    }
+
+    /** Like {@link #listChanges}, but it skips and names the shards that are unreachable. */
+    public PartialPage<Change> listReachableChanges(long beforeTimeUs, int maxCount) throws IOException {
+        PartialPage<Change> changes = calls.callReachableShards(new LedgerRequest.ListChanges(beforeTimeUs, maxCount));
+        return changes.withRows(selectNewest(changes.rows().stream(), maxCount));
+    }
+
+    private static List<Change> selectNewest(Stream<Change> changes, int maxCount) {
+        return changes.sorted(Comparator.comparingLong(Change::timeUs).reversed())
                 .limit(maxCount)
                 .toList();
     }
@@ -143,9 +197,16 @@ public final class RiskDesk extends MemberQueries {
 
     /** Lists all members' figures as of their latest correction, in the order of their creation. */
     public List<MemberFigures> listMembers() throws IOException {
-        return CreditAggregator.readCredit(calls, null).stream()
+        return listMembers(/* allowsPartial= */ false).rows();
+    }
+
+    /** Like {@link #listMembers()}. If {@code allowsPartial}, it skips and names the shards that are unreachable. */
+    public PartialPage<MemberFigures> listMembers(boolean allowsPartial) throws IOException {
+        PartialPage<LedgerFunds> funds =
+                calls.readShardPages(allowsPartial, start -> new LedgerRequest.ListFunds(null, start));
+        return funds.withRows(CreditAggregator.readCredit(calls, null, funds.rows()).stream()
                 .map(MemberCredit::figures)
-                .toList();
+                .toList());
     }
 
     /**
@@ -154,7 +215,13 @@ public final class RiskDesk extends MemberQueries {
      * @param id a member or a group of {@code scope}. If it is null, every shard scans its limits, page by page
      */
     public List<LimitUsage> listLimits(@Nullable Scope scope, @Nullable String id, int maxCount) throws IOException {
-        return new LimitRanking(calls, scope, id, maxCount).listLimits();
+        return listLimits(scope, id, maxCount, /* allowsPartial= */ false).rows();
+    }
+
+    /** Like the other {@code listLimits}, and names the groups that it omits: unreachable gateways, and if {@code allowsPartial} also shards. */
+    public PartialPage<LimitUsage> listLimits(
+            @Nullable Scope scope, @Nullable String id, int maxCount, boolean allowsPartial) throws IOException {
+        return new LimitRanking(calls, scope, id, maxCount, allowsPartial).listLimits();
     }
 
     /**
