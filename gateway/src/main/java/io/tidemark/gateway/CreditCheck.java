@@ -23,18 +23,19 @@ final class CreditCheck {
     static final long LEASE_WAIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
     /** A shard corrects the slices within this time of a new mark. */
- private static final long MAX_CORRECTION_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
+    private static final long MAX_CORRECTION_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
 
- private final Holder holder;
+    private final Holder holder;
     private final LimitSlices limits;
     private final HeldLeases leases;
 
     private final SampledMargins margins;
-private final GatewayCounters counters;
+    private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
-    CreditCheck(Holder holder, LimitSlices limits, HeldLeases leases, SampledMargins margins, GatewayCounters counters) {
- this.margins = margins;
+    CreditCheck(
+            Holder holder, LimitSlices limits, HeldLeases leases, SampledMargins margins, GatewayCounters counters) {
+        this.margins = margins;
 
         this.holder = holder;
         this.limits = limits;
@@ -75,7 +76,8 @@ private final GatewayCounters counters;
         if (lots > 0 && limits.exceedMemberLimit(account, contract.product(), isLong, weightedLots)) {
             return Reason.MEMBER_POSITION_LIMIT;
         }
-        boolean isCoveredClose = !request.isOpening && canFundClose(account)
+        boolean isCoveredClose = !request.isOpening
+                && canFundClose(account)
                 && cents
                         <= request.reservedCents
                                 + account.member.getFundsSlice().getIdle();
@@ -133,7 +135,8 @@ private final GatewayCounters counters;
     /** A member must be able to close while its shard is stopped, so its slice needs no lease unless a mark may have devalued it since. */
     boolean canFundClose(AccountState account) {
         return leases.isHeld(account.member.shard)
-                || margins.areMarksConstantSince(leases.getGrantRequestNs(account.member.shard) - MAX_CORRECTION_DELAY_NS);
+                || margins.areMarksConstantSince(
+                        leases.getGrantRequestNs(account.member.shard) - MAX_CORRECTION_DELAY_NS);
     }
 
     boolean holdsLeases(AccountState account) {

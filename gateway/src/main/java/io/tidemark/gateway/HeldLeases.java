@@ -95,10 +95,10 @@ final class HeldLeases {
     }
 
     boolean isHeld(int shard) {
- return nowNs < expiryNs[shard];
- }
+        return nowNs < expiryNs[shard];
+    }
 
- /** Returns when the latest grant of {@code shard} was requested. */
+    /** Returns when the latest grant of {@code shard} was requested. */
     long getGrantRequestNs(int shard) {
         return grantRequestNs[shard];
     }
@@ -235,7 +235,6 @@ final class HeldLeases {
     private long getRequestTimeNs() {
         return Math.max(nowNs, dropTimeNs + 1);
     }
-
 
     private boolean isHeldOrExpected(int shard) {
         return isHeld(shard) || isResponsive(shard);

@@ -125,8 +125,8 @@ final class OrderFunding {
         Order bisected = reserves.getBisectedOrder(account);
         boolean isBisectedClose = replaced != null && replaced == bisected && !isOpening;
         request.isBisected = false;
- // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
- long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
+        // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
+        long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
         if (!account.hasConfirmedLots || (denial == Reason.NONE && !isBisectedClose)) {
             request.addedReserve = reserves.computeIncrease(account, contract, isLong, isOpening, lots, otherCents);
             request.bisectedNeed = account.getUsableReserve() + request.addedReserve;

@@ -33,10 +33,10 @@ final class SampledMargins {
     private long[] upperLimits = {};
 
     /** By contract, the mark of the latest sample. */
- private long[] marks = {};
+    private long[] marks = {};
 
- private long markChangeNs = Long.MIN_VALUE;
- private long version;
+    private long markChangeNs = Long.MIN_VALUE;
+    private long version;
     private int staleCount;
     private boolean hasNewMarks;
 
@@ -52,7 +52,7 @@ final class SampledMargins {
         createCalculators(referenceData);
         for (int contract = 0; contract < lowerLimits.length; contract++) {
             marks[contract] = contracts.getMark(contract);
- ranges.setPrices(contract, marks[contract], marks[contract]);
+            ranges.setPrices(contract, marks[contract], marks[contract]);
         }
         updateCalculators();
     }
@@ -86,10 +86,10 @@ final class SampledMargins {
     /** Returns whether all marks are current, and no sample has found a change of one at or after {@code timeNs}. */
     boolean areMarksConstantSince(long timeNs) {
         if (hasNewMarks && markChangeNs < timeNs) {
- sampleMarks();
- }
- sampleMarksIfDue();
- return staleCount == 0 && markChangeNs < timeNs;
+            sampleMarks();
+        }
+        sampleMarksIfDue();
+        return staleCount == 0 && markChangeNs < timeNs;
     }
 
     void onMarksChanged() {
@@ -154,7 +154,7 @@ final class SampledMargins {
         Snapshots.writeLongs(output, lowerLimits);
         Snapshots.writeLongs(output, upperLimits);
         Snapshots.writeLongs(output, marks);
-Snapshots.writeLongs(output, markChangeNs, version, periodicSampleNs, earliestSampleNs);
+        Snapshots.writeLongs(output, markChangeNs, version, periodicSampleNs, earliestSampleNs);
         output.writeInt(staleCount);
         output.writeBoolean(hasNewMarks);
     }
@@ -165,8 +165,8 @@ Snapshots.writeLongs(output, markChangeNs, version, periodicSampleNs, earliestSa
         Snapshots.readLongs(input, lowerLimits);
         Snapshots.readLongs(input, upperLimits);
         Snapshots.readLongs(input, marks);
-markChangeNs = input.readLong();
-version = input.readLong();
+        markChangeNs = input.readLong();
+        version = input.readLong();
         periodicSampleNs = input.readLong();
         earliestSampleNs = input.readLong();
         staleCount = input.readInt();
@@ -180,7 +180,7 @@ version = input.readLong();
         linearBounds = new LinearBounds(ranges);
         creditRanges = new CreditRanges(ranges);
         marks = Arrays.copyOf(marks, terms.getContractCount());
-widenLimits(lowerLimits.length);
+        widenLimits(lowerLimits.length);
     }
 
     /** Extends the limits of the first {@code keptCount} contracts to the current ones, and replaces the others. */

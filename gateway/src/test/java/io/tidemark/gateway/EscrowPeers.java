@@ -1,12 +1,11 @@
 package io.tidemark.gateway;
 
-import io.tidemark.escrow.Pool;
-
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.Lender;
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.Pool;
 import io.tidemark.escrow.ResourceIds;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;

@@ -1,9 +1,8 @@
 package io.tidemark.gateway;
 
-import io.tidemark.escrow.ResourceIds;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
@@ -38,7 +37,7 @@ class OrderEndTest extends GatewayFixture {
         fillOrder(1, 2, 100);
         assertThat(view.getFrozenFunds(MEMBER)).isEqualTo(33_00);
         assertThat(view.getIdleFunds(MEMBER)).isEqualTo(idle);
- assertThat(peers.getOutstanding(ResourceIds.getFunds(MEMBER))).isEqualTo(idle + 33_00);
+        assertThat(peers.getOutstanding(ResourceIds.getFunds(MEMBER))).isEqualTo(idle + 33_00);
         fillOrder(1, 3, 110);
 
         expectEvents("filled 1 x2 20.00", "filled 1 x3 33.00");

@@ -110,7 +110,8 @@ class RandomInterleavingTest extends GatewayFixture {
     private void verifyCoverage(int member) {
         List<LiveOrder> orders = view.listLiveOrders(member);
         assertThat(orders.stream().mapToLong(LiveOrder::frozen).sum()
-                        + gateway.getCloseReserves(member) + gateway.getWithheldCredit(member)
+                        + gateway.getCloseReserves(member)
+                        + gateway.getWithheldCredit(member)
                         + view.listOrderLots().stream()
                                 .filter(order -> gateway.getReferenceData().getAccountMember(order.account()) == member)
                                 .mapToLong(OrderLots::undecidedCents)

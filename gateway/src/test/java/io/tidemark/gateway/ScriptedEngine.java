@@ -239,7 +239,7 @@ final class ScriptedEngine {
             order.quantity = amendment.quantity();
             order.isOpening |= amendment.effect() == Effect.OPEN;
             order.price = amendment.price();
-            order.lotMargin = amendment.lotMargin();
+            order.lotMargin = amendment.effect() == Effect.AUTO && !order.isOpening ? 0 : amendment.lotMargin();
         }
         gatewayChannel.accept(Messages.encode(
                 new OrderAmendedEncoder(), report -> report.orderKey(order.key).reason(reason)));

@@ -121,7 +121,7 @@ final class ReserveSections {
             output.writeLong(data.getContract(contract).upperLimit());
         }
         Snapshots.writeLongs(output, /* marks */ new long[data.getContractCount()]);
-Snapshots.writeLongs(output, /* markChangeNs, version, periodicSampleNs, earliestSampleNs */ new long[4]);
+        Snapshots.writeLongs(output, /* markChangeNs, version, periodicSampleNs, earliestSampleNs */ new long[4]);
         output.writeInt(/* staleCount */ 0);
         output.writeBoolean(/* hasNewMarks */ false);
     }
