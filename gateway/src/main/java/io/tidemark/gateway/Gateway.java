@@ -10,6 +10,7 @@ import io.tidemark.escrow.StepPacer;
 import io.tidemark.gateway.fix.FixAcceptor;
 import io.tidemark.gateway.fix.GatewayLookup;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.MarginRanges;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
@@ -286,10 +287,18 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return state == null ? 0 : state.withheldCredit;
     }
 
-    /** Returns whether the close reserve of {@code account} may hold funds for an opening order. */
-    public boolean hasReservedOpeningLots(int account) {
-        return accounts.getAccount(account).hasConfirmedLots
-                && positions.getOpeningLots().getEntryCount(account) > 0;
+    /** Returns the close reserve of {@code account} with its withheld credit, in cents. */
+    public long getCloseReserve(int account) {
+        return accounts.getAccount(account).getReserve();
+    }
+
+    public boolean hasUnconfirmedFills(int account) {
+        return accounts.getAccount(account).hasUnconfirmedLots;
+    }
+
+    /** Returns the lot margins by which close reserves are computed, for reads only. */
+    public MarginRanges getReserveMargins() {
+        return margins.getRanges();
     }
 
     /** Returns how often this replica has passed over a portfolio for a close reserve. */

@@ -60,6 +60,10 @@ final class SampledMargins {
         return terms;
     }
 
+    MarginRanges getRanges() {
+        return ranges;
+    }
+
     LinearBounds getLinearBounds() {
         return linearBounds;
     }

@@ -1,9 +1,9 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.PositionConfirmationDecoder;
@@ -97,8 +97,8 @@ final class Confirmations {
     }
 
     void onUpgrade() {
-        upgradedAccounts.forEachInt(account ->
-                changePositions(members.getAccountMember(account), credits.getOrAddCredit(account), () -> clearPositions(account)));
+        upgradedAccounts.forEachInt(account -> changePositions(
+                members.getAccountMember(account), credits.getOrAddCredit(account), () -> clearPositions(account)));
         upgradedAccounts.clear();
     }
 

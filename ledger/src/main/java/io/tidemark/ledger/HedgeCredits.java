@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import java.util.function.Predicate;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.agrona.collections.ArrayListUtil;
 import org.jspecify.annotations.Nullable;

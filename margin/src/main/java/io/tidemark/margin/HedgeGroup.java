@@ -5,7 +5,7 @@ package io.tidemark.margin;
  * through positions of opposite sides. The margin of a group does not depend on any other group. Not thread-safe.
  */
 public final class HedgeGroup {
-    static final int NO_ENTRY = -1;
+    public static final int NO_ENTRY = -1;
 
     private static final int LONG_SIDE = 1;
     private static final int SHORT_SIDE = 2;
@@ -28,7 +28,7 @@ public final class HedgeGroup {
     private final int[] sides;
     private int productCount;
 
-    HedgeGroup(PortfolioTerms terms) {
+    public HedgeGroup(PortfolioTerms terms) {
         productsByContract = terms.products;
         linkedProducts = terms.linkedProducts;
         int count = linkedProducts.length;
@@ -49,7 +49,7 @@ public final class HedgeGroup {
     }
 
     /** Starts on the positions of {@code account}. They must not change while its groups are in use. */
-    void indexPositions(PositionStore held, int account) {
+    public void indexPositions(PositionStore held, int account) {
         while (heldProductCount > 0) {
             unselectedSides[heldProducts[--heldProductCount]] = 0;
         }
@@ -70,7 +70,7 @@ public final class HedgeGroup {
      * Selects the group of {@code contract}, and returns whether it holds a hedge. The group is empty if it was selected
      * before.
      */
-    boolean selectGroup(int contract) {
+    public boolean selectGroup(int contract) {
         productCount = 0;
         selectProduct(productsByContract[contract], LONG_SIDE | SHORT_SIDE);
         for (int index = 0; index < productCount; index++) {
@@ -82,7 +82,7 @@ public final class HedgeGroup {
         return productCount > 1 || (productCount == 1 && sides[0] == (LONG_SIDE | SHORT_SIDE));
     }
 
-    boolean containsContract(int contract) {
+    public boolean containsContract(int contract) {
         for (int index = 0; index < productCount; index++) {
             if (products[index] == productsByContract[contract]) {
                 return true;
@@ -91,21 +91,21 @@ public final class HedgeGroup {
         return false;
     }
 
-    int getProductCount() {
+    public int getProductCount() {
         return productCount;
     }
 
-    int getProduct(int index) {
+    public int getProduct(int index) {
         return products[index];
     }
 
     /** Returns a position entry of the group's product number {@code index}. */
-    int getFirstEntry(int index) {
+    public int getFirstEntry(int index) {
         return firstEntries[products[index]];
     }
 
     /** Returns another entry of the same product, or {@link #NO_ENTRY}. */
-    int getNextEntry(int entry) {
+    public int getNextEntry(int entry) {
         return nextEntries[entry];
     }
 

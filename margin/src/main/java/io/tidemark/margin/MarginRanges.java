@@ -30,6 +30,14 @@ public final class MarginRanges {
         return hasChanged;
     }
 
+    public long getMinMargin(int contract) {
+        return minMargins[contract];
+    }
+
+    public long getMaxMargin(int contract) {
+        return maxMargins[contract];
+    }
+
     public void writeTo(DataOutput output) throws IOException {
         Snapshots.writeLongs(output, minMargins);
         Snapshots.writeLongs(output, maxMargins);

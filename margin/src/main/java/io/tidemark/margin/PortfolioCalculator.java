@@ -66,7 +66,7 @@ public final class PortfolioCalculator {
     }
 
     /** Returns a number that changes with every lot margin. */
-    long getMarginVersion() {
+    public long getMarginVersion() {
         return marginVersion;
     }
 
@@ -107,7 +107,7 @@ public final class PortfolioCalculator {
     }
 
     /** Returns the sum of the account's credits for spreads, in cents, or 0 if its gross margin overflows. */
-    long computeCredits(PositionStore positions, int account) {
+    public long computeCredits(PositionStore positions, int account) {
         loadTotals(positions, account);
         return totals.computeGrossMargin() == Long.MAX_VALUE ? 0 : totals.computeCredits();
     }

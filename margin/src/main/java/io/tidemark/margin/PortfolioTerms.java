@@ -9,25 +9,25 @@ import java.util.stream.Stream;
  * The part of the reference data that portfolio computations read, in few cache lines. Immutable, so that all replicas of a
  * process share one copy.
  */
-final class PortfolioTerms {
+public final class PortfolioTerms {
     // By contract.
-    final int[] products;
-    final int[] weights;
+    public final int[] products;
+    public final int[] weights;
 
     // By product.
-    final long[] calendarCharges;
+    public final long[] calendarCharges;
 
     /** The indexes of the spreads whose first leg is the product. */
     final int[][] firstLegSpreads;
 
     /** The other legs of all spreads of the product. */
-    final int[][] linkedProducts;
+    public final int[][] linkedProducts;
 
     // By spread, in priority order.
-    final Spread[] spreads;
+    public final Spread[] spreads;
     final int[] secondLegs;
 
-    PortfolioTerms(List<Product> productList, List<Contract> contracts, List<Spread> spreadList) {
+    public PortfolioTerms(List<Product> productList, List<Contract> contracts, List<Spread> spreadList) {
         products = contracts.stream().mapToInt(Contract::product).toArray();
         weights = contracts.stream().mapToInt(Contract::weight).toArray();
         calendarCharges =
@@ -50,7 +50,7 @@ final class PortfolioTerms {
      * Writes the spreads between the first {@code productCount} of {@code heldProducts} to {@code result} in priority order, and returns
      * their number. {@code indexesByProduct} is negative for every other product.
      */
-    int findSpreads(int[] heldProducts, int productCount, int[] indexesByProduct, int[] result) {
+    public int findSpreads(int[] heldProducts, int productCount, int[] indexesByProduct, int[] result) {
         int count = 0;
         for (int index = 0; index < productCount; index++) {
             for (int spread : firstLegSpreads[heldProducts[index]]) {

@@ -152,7 +152,7 @@ public final class PositionStore {
     }
 
     /** Returns the entry of {@code contract}, or a negative value. */
-    int findEntry(int account, int contract) {
+    public int findEntry(int account, int contract) {
         return findEntry(getRow(account), contract);
     }
 

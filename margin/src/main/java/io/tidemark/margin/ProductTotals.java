@@ -8,7 +8,7 @@ import java.util.Arrays;
  * <p>Products are numbered in the order of their addition, so a small portfolio touches few cache lines. A product can have
  * several <em>variants</em> of its totals, of which one is selected. Selecting another takes constant time. Not thread-safe.
  */
-final class ProductTotals {
+public final class ProductTotals {
     // The fields of a variant.
     private static final int GROSS_CENTS = 0;
     private static final int SIGNED_SCAN_CENTS = 1;
@@ -34,7 +34,7 @@ final class ProductTotals {
 
     private int spreadCount;
 
-    ProductTotals(PortfolioTerms terms, int variantCount) {
+    public ProductTotals(PortfolioTerms terms, int variantCount) {
         int capacity = terms.calendarCharges.length;
         this.terms = terms;
         productLength = variantCount * VARIANT_LENGTH;
@@ -47,7 +47,7 @@ final class ProductTotals {
         spreads = new int[terms.spreads.length];
     }
 
-    void clearProducts() {
+    public void clearProducts() {
         while (productCount > 0) {
             indexesByProduct[products[--productCount]] = ABSENT;
         }
@@ -55,7 +55,7 @@ final class ProductTotals {
     }
 
     /** Returns the index of {@code product}. A new product has no lots, and variant 0 selected. */
-    int getOrAddProduct(int product) {
+    public int getOrAddProduct(int product) {
         int index = indexesByProduct[product];
         if (index == ABSENT) {
             index = productCount++;
@@ -67,7 +67,7 @@ final class ProductTotals {
     }
 
     /** Empties all variants of a product, and selects variant 0. */
-    void clearLots(int index) {
+    public void clearLots(int index) {
         for (int offset = index * productLength; offset < (index + 1) * productLength; offset += VARIANT_LENGTH) {
             variants[offset + GROSS_CENTS] = 0;
             variants[offset + SIGNED_SCAN_CENTS] = 0;
@@ -78,7 +78,7 @@ final class ProductTotals {
     }
 
     /** Adds all lots of one contract. The gross margin bounds every sum of scans, so those need no overflow checks. */
-    void addPosition(int index, int variant, long longLots, long shortLots, long lotMargin, int weight) {
+    public void addPosition(int index, int variant, long longLots, long shortLots, long lotMargin, int weight) {
         int offset = index * productLength + variant * VARIANT_LENGTH;
         long grossCents = MarginMath.multiplySaturated(longLots + shortLots, lotMargin);
         // Position limits keep a product's weighted lots within Bounds.MAX_POSITION_LIMIT.
@@ -90,17 +90,17 @@ final class ProductTotals {
         variants[offset + SHORT_DELTA] -= delta & negativeMask;
     }
 
-    void selectVariant(int index, int variant) {
+    public void selectVariant(int index, int variant) {
         selectedOffsets[index] = index * productLength + variant * VARIANT_LENGTH;
     }
 
     /** Must be called once after the last product is added. Until then, the requirement includes no credits. */
-    void findSpreads() {
+    public void findSpreads() {
         spreadCount = productCount < 2 ? 0 : terms.findSpreads(products, productCount, indexesByProduct, spreads);
     }
 
     /** Replaces the totals of variant 0 of a product. Its gross margin is then unknown. */
-    void setNetTotals(int index, long signedScanCents, long longDelta, long shortDelta) {
+    public void setNetTotals(int index, long signedScanCents, long longDelta, long shortDelta) {
         int offset = index * productLength;
         variants[offset + GROSS_CENTS] = 0;
         variants[offset + SIGNED_SCAN_CENTS] = signedScanCents;
@@ -108,21 +108,21 @@ final class ProductTotals {
         variants[offset + SHORT_DELTA] = shortDelta;
     }
 
-    int getIndex(int product) {
+    public int getIndex(int product) {
         return indexesByProduct[product];
     }
 
-    int getSpreadCount() {
+    public int getSpreadCount() {
         return spreadCount;
     }
 
     /** Returns a spread between the products. Position 0 has the highest priority. */
-    Spread getSpread(int position) {
+    public Spread getSpread(int position) {
         return terms.spreads[spreads[position]];
     }
 
     /** Returns the requirement of the selected variants in cents, or {@code Long.MAX_VALUE} if a term reaches that. */
-    long computeRequirement() {
+    public long computeRequirement() {
         long grossCents = computeGrossMargin();
         // Lots opened near price 0 can need any margin later. The member is in a margin call either way.
         return grossCents == Long.MAX_VALUE ? grossCents : Math.min(computeNetRequirement(), grossCents);
@@ -137,7 +137,7 @@ final class ProductTotals {
     }
 
     /** Returns the scans and calendar charges less the credits. The gross margin must be below {@code Long.MAX_VALUE}. */
-    long computeNetRequirement() {
+    public long computeNetRequirement() {
         long scanCents = 0;
         long calendarCents = 0;
         for (int index = 0; index < productCount; index++) {
@@ -155,7 +155,7 @@ final class ProductTotals {
     }
 
     /** Returns the credits that {@link #computeNetRequirement} subtracts. */
-    long computeCredits() {
+    public long computeCredits() {
         for (int index = 0; index < productCount; index++) {
             int offset = selectedOffsets[index];
             remainingDeltas[index] = variants[offset + LONG_DELTA] - variants[offset + SHORT_DELTA];

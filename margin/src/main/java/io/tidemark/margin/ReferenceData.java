@@ -141,6 +141,10 @@ public final class ReferenceData {
         };
     }
 
+    public PortfolioTerms getPortfolioTerms() {
+        return portfolioTerms;
+    }
+
     /** Is true from the start of the contract's last settlement. Its {@code settlementPrice} is then the final price. */
     public boolean isExpired(int contract) {
         return refusals[contract] == Reason.EXPIRED;

@@ -4,7 +4,7 @@ package io.tidemark.margin;
  * The most credit that a sequence of spreads can lose if one unit enlarges or reduces a product's delta, in the smooth requirement of
  * {@link CloseBounds}. Not thread-safe.
  */
-final class SpreadLosses {
+public final class SpreadLosses {
     // By product, in cents for each unit of delta.
     private final double[] unitMargins;
     private final double[] enlargementLosses;
@@ -12,39 +12,39 @@ final class SpreadLosses {
 
     private double roundingSlack;
 
-    SpreadLosses(int productCount) {
+    public SpreadLosses(int productCount) {
         unitMargins = new double[productCount];
         enlargementLosses = new double[productCount];
         reductionLosses = new double[productCount];
     }
 
     /** Must be called for each product of a new sequence. */
-    void clearProduct(int product, double unitMargin) {
+    public void clearProduct(int product, double unitMargin) {
         unitMargins[product] = unitMargin;
         enlargementLosses[product] = 0;
         reductionLosses[product] = 0;
         roundingSlack = 0;
     }
 
-    double getEnlargementLoss(int product) {
+    public double getEnlargementLoss(int product) {
         return enlargementLosses[product];
     }
 
-    double getReductionLoss(int product) {
+    public double getReductionLoss(int product) {
         return reductionLosses[product];
     }
 
     /** Returns the width of the interval by which whole counts can change the credit. */
-    double getRoundingSlack() {
+    public double getRoundingSlack() {
         return roundingSlack;
     }
 
-    double computeMargin(Spread spread) {
+    public double computeMargin(Spread spread) {
         return spread.ratioA() * unitMargins[spread.productA()] + spread.ratioB() * unitMargins[spread.productB()];
     }
 
     /** Returns the most that later spreads can lose through one leg of one count of {@code spread}. */
-    double prependSpread(Spread spread) {
+    public double prependSpread(Spread spread) {
         int productA = spread.productA();
         int productB = spread.productB();
         double ratioA = spread.ratioA();

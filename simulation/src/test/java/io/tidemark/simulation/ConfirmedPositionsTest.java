@@ -38,10 +38,11 @@ class ConfirmedPositionsTest {
 
         SimulatedRequest createExpiryOfX1() {
             List<Command.ContractPrices> prices = Stream.of("X2", "X3")
-                    .map(name -> new Command.ContractPrices(name, Prices.parse("100"), Prices.parse("90"), Prices.parse("110")))
+                    .map(name -> new Command.ContractPrices(
+                            name, Prices.parse("100"), Prices.parse("90"), Prices.parse("110")))
                     .toList();
-            return createCommand(
-                    new Command.Settle(null, prices, null, null, List.of(new Command.Expiry("X1", Prices.parse("100")))));
+            return createCommand(new Command.Settle(
+                    null, prices, null, null, List.of(new Command.Expiry("X1", Prices.parse("100")))));
         }
 
         void assertNoMarginCall() {
@@ -57,8 +58,7 @@ class ConfirmedPositionsTest {
         ExpiringLeg() {
             super(
                     "50001",
-                    positions ->
-                            positions.add(0, X1, 500, 0).add(0, X2, 500, 0).add(0, X3, 0, 500));
+                    positions -> positions.add(0, X1, 500, 0).add(0, X2, 500, 0).add(0, X3, 0, 500));
         }
 
         @Test

@@ -1,11 +1,11 @@
 package io.tidemark.audit.history;
 
-import io.tidemark.margin.CloseCalculator;
-import io.tidemark.margin.LiveOrders;
+import io.tidemark.audit.reserve.CloseCalculator;
+import io.tidemark.audit.reserve.LiveOrders;
+import io.tidemark.audit.reserve.UnfrozenLosses;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.UnfrozenLosses;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.tidemark.audit.history;
 
 import io.tidemark.audit.promise.PositionResources;
+import io.tidemark.audit.reserve.CloseCalculator;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.ResourceIds;
-import io.tidemark.margin.CloseCalculator;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.OffMarketLoss;

@@ -1,6 +1,6 @@
 package io.tidemark.audit.history;
 
-import io.tidemark.margin.CloseCalculator;
+import io.tidemark.audit.reserve.CloseCalculator;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;

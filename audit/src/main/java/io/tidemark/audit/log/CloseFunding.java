@@ -2,36 +2,40 @@ package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.margin.CloseCalculator;
-import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Side;
 import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Derives what an accepted close has to freeze from the positions that the events give. It judges only the sole live close of an
- * account, because events do not show the unconfirmed replaces of others, nor the opening orders that its reserve counts.
+ * Checks what an accepted close freezes, by applying its fills to the positions that the events give. It uses only the formula of the
+ * requirement, and none of the gateway's bounds. It judges the reserve only for the sole live close of an account, because events do
+ * not show the unconfirmed replaces of others.
  */
 final class CloseFunding {
     /** No step out of a spread exceeds this many lots, or their margin. */
     private static final int MAX_STEP_LOTS = 10;
 
+    /** A larger close is checked at this many filled quantities. */
+    private static final int MAX_FILL_COUNT = 16;
+
+    private static final int SCRATCH_ACCOUNT = 0;
+
     private final Gateway gateway;
     private final Int2IntCounterMap liveCloseCounts = new Int2IntCounterMap(0);
-    private final LiveOrders noOrders = LiveOrders.createEmpty();
+    private final PositionStore scratch = new PositionStore();
     private ReferenceData referenceData;
     private PortfolioCalculator portfolio;
-    private CloseCalculator calculator;
 
     CloseFunding(Gateway gateway) {
         this.gateway = gateway;
         referenceData = gateway.getReferenceData();
         portfolio = new PortfolioCalculator(referenceData);
-        calculator = new CloseCalculator(referenceData, portfolio);
     }
 
     void addLiveCloses(int account, int count) {
@@ -39,69 +43,102 @@ final class CloseFunding {
     }
 
     /**
-     * Returns the cents that {@code acceptance} must show, which is its own amount wherever the rules allow that.
+     * Returns what is wrong with the funds of {@code acceptance}, or null.
      *
      * @param sentPrice the worst price at which the engine lets the close trade
+     * @param sentLotMargin what each lot freezes, or if negative, what the shard retains of its margin
      */
-    long computeRequiredCents(AuditedEvent acceptance, long sentPrice, PositionStore held) {
+    @Nullable
+    String findError(AuditedEvent acceptance, long sentPrice, long sentLotMargin, PositionStore held) {
         int account = acceptance.account();
-        if (liveCloseCounts.get(account) > 0
-                || gateway.hasReservedOpeningLots(account)
-                || gateway.isExemptFromCloseFunding(gateway.getReferenceData().getAccountMember(account))) {
-            return acceptance.amount();
+        if (gateway.isExemptFromCloseFunding(gateway.getReferenceData().getAccountMember(account))) {
+            return null;
         }
-        long maxLotMargin = copyMarks(held, account);
         int contract = acceptance.contract();
-        boolean isLong = acceptance.side() == Side.SELL;
-        long lots = acceptance.quantity();
-        long increase = calculator.computeAddedIncrease(
-                held, noOrders, account, contract, isLong, /* isOpening= */ false, lots);
-        long unfrozenLotLoss =
-                calculator.computeUnfrozenLoss(held, noOrders, account, contract, isLong, lots, sentPrice);
-        long lotLoss = calculator.computeExcessLoss(contract, isLong, sentPrice) - unfrozenLotLoss;
-        long lossCents = MarginMath.multiplySaturated(lots, lotLoss);
-        if (CloseCalculator.isLargePortfolio(held, account) && acceptance.amount() >= increase + lossCents) {
-            // Under price protection, the estimate has the unfrozen loss of the order's own price, below two lot
-            // margins.
-            boolean isProtected = sentPrice != acceptance.price();
-            long minCents = computeEstimate(held, account, contract, lots, isProtected ? 0 : unfrozenLotLoss);
-            long maxCents = isProtected ? computeEstimate(held, account, contract, lots, 2 * maxLotMargin) : minCents;
-            if (acceptance.amount() >= minCents + lossCents && acceptance.amount() <= maxCents + lossCents) {
-                return acceptance.amount();
-            }
+        long lotMargin = copyMark(contract);
+        long lotLoss = OffMarketLoss.computeLoss(
+                referenceData.getMarginTerms(contract),
+                acceptance.side() == Side.BUY,
+                sentPrice,
+                portfolio.getMark(contract));
+        long uncoveredLoss = OffMarketLoss.computeClosingExcess(lotLoss, lotMargin) - lotMargin;
+        if (sentLotMargin < uncoveredLoss || sentLotMargin > Math.max(0, uncoveredLoss)) {
+            return "freezes %s a lot for an uncovered loss of %s"
+                    .formatted(Money.format(sentLotMargin), Money.format(uncoveredLoss));
         }
-        boolean mayBeStep = lotLoss == 0 && (lots <= MAX_STEP_LOTS || increase <= MAX_STEP_LOTS * maxLotMargin);
-        return mayBeStep && acceptance.amount() == 0 ? 0 : increase + lossCents;
+        long addedReserve =
+                acceptance.amount() - MarginMath.multiplySaturated(acceptance.quantity(), Math.max(0, sentLotMargin));
+        if (addedReserve < 0 || addedReserve > gateway.getCloseReserve(account)) {
+            return "adds %s to a close reserve of %s"
+                    .formatted(Money.format(addedReserve), Money.format(gateway.getCloseReserve(account)));
+        }
+        return liveCloseCounts.get(account) > 0
+                ? null
+                : findReserveError(acceptance, addedReserve, Math.max(0, -sentLotMargin), held);
     }
 
-    /** Returns the upper bound that the sole close of a large portfolio freezes between two searches. */
-    private long computeEstimate(PositionStore held, int account, int contract, long lots, long unfrozenLotLoss) {
-        return Math.min(
-                calculator.computeBound(contract, lots)
-                        + calculator.computeLinearIncrease(held, noOrders, account)
-                        + Math.min(MarginMath.multiplySaturated(lots, unfrozenLotLoss), Money.MAX_CENTS + 1),
-                calculator.computeMaxIncrease(held, noOrders, account));
+    private @Nullable String findReserveError(
+            AuditedEvent acceptance, long addedReserve, long retainedLotMargin, PositionStore held) {
+        int account = acceptance.account();
+        scratch.copyAccount(held, account, SCRATCH_ACCOUNT);
+        scratch.visitExpiredSides(
+                referenceData,
+                SCRATCH_ACCOUNT,
+                (contract, isLong, lots) -> scratch.addLots(SCRATCH_ACCOUNT, contract, isLong, -lots));
+        long maxLotMargin = 0;
+        boolean hasExactMarks = true;
+        for (int entry = 0; entry < scratch.getEntryCount(SCRATCH_ACCOUNT); entry++) {
+            int contract = scratch.getEntryContract(SCRATCH_ACCOUNT, entry);
+            long lotMargin = copyMark(contract);
+            long minMargin = gateway.getReserveMargins().getMinMargin(contract);
+            long maxMargin = gateway.getReserveMargins().getMaxMargin(contract);
+            if (lotMargin < minMargin || lotMargin > maxMargin) {
+                // Reserves follow the marks every 100 ms.
+                return null;
+            }
+            hasExactMarks &= minMargin == maxMargin;
+            maxLotMargin = Math.max(maxLotMargin, maxMargin);
+        }
+        long credit = portfolio.computeOffsetMargin(scratch, SCRATCH_ACCOUNT);
+        if (gateway.hasUnconfirmedFills(account)) {
+            return null;
+        } else if (hasExactMarks && addedReserve > credit) {
+            return "reserves %s of a hedge credit of %s".formatted(Money.format(addedReserve), Money.format(credit));
+        }
+        long need = credit == 0 ? 0 : computeNeed(acceptance, credit, retainedLotMargin);
+        boolean mayBeStep = addedReserve == 0
+                && retainedLotMargin == portfolio.getLotMargin(acceptance.contract())
+                && (acceptance.quantity() <= MAX_STEP_LOTS || need <= MAX_STEP_LOTS * maxLotMargin);
+        return gateway.getCloseReserve(account) >= need || mayBeStep
+                ? null
+                : "has a close reserve of %s, but its fills can take %s"
+                        .formatted(Money.format(gateway.getCloseReserve(account)), Money.format(need));
     }
 
-    /** Copies the gateway's marks of the account's contracts, and returns the largest of their lot margins. */
-    private long copyMarks(PositionStore held, int account) {
+    /** Returns the most that the fills remove of {@code credit}, beyond the margin that the shard retains. */
+    private long computeNeed(AuditedEvent close, long credit, long retainedLotMargin) {
+        long need = 0;
+        long filledLots = 0;
+        for (int fill = 0; fill < MAX_FILL_COUNT && filledLots < close.quantity(); fill++) {
+            long lots = Math.max(1, (close.quantity() - filledLots) / (MAX_FILL_COUNT - fill));
+            scratch.addLots(SCRATCH_ACCOUNT, close.contract(), close.side() == Side.SELL, -lots);
+            filledLots += lots;
+            long removedCredit = credit - portfolio.computeOffsetMargin(scratch, SCRATCH_ACCOUNT);
+            need = Math.max(need, removedCredit - MarginMath.multiplySaturated(filledLots, retainedLotMargin));
+        }
+        return need;
+    }
+
+    /** Returns the lot margin at the gateway's mark. */
+    private long copyMark(int contract) {
         if (referenceData != gateway.getReferenceData()) {
             referenceData = gateway.getReferenceData();
             portfolio = new PortfolioCalculator(referenceData);
-            calculator = new CloseCalculator(referenceData, portfolio);
         }
-        // The bounds of a large portfolio depend on the marks of all linked products.
-        if (CloseCalculator.isLargePortfolio(held, account)) {
-            for (int contract = 0; contract < referenceData.getContractCount(); contract++) {
-                portfolio.setMark(contract, gateway.getView().getMark(contract));
-            }
+        long mark = gateway.getView().getMark(contract);
+        if (mark != portfolio.getMark(contract)) {
+            portfolio.setMark(contract, mark);
         }
-        long maxLotMargin = 0;
-        for (int entry = 0; entry < held.getEntryCount(account); entry++) {
-            int contract = held.getEntryContract(account, entry);
-            portfolio.setMark(contract, gateway.getView().getMark(contract));
-            maxLotMargin = Math.max(maxLotMargin, portfolio.getLotMargin(contract));
-        }
-        return maxLotMargin;
+        return portfolio.getLotMargin(contract);
     }
 }

@@ -10,7 +10,9 @@ import io.tidemark.engine.EngineListener;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.escrow.Pool;
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.gateway.GatewayListener;
+import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.LedgerListener;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -201,6 +203,26 @@ public final class ClusterChecker {
                             held,
                             loan.outstanding());
                 }
+                checkWithheldCredit(ledger.getStateMachine(), pool, loan);
+            }
+        }
+    }
+
+    private void checkWithheldCredit(Ledger ledger, Pool pool, Pool.LoanBalance loan) {
+        if (ResourceIds.isFunds(pool.getResource())
+                && checkers[loan.holder()] instanceof GatewayChecker gateway
+                && gateway.getBalances().getEpoch() == loan.epoch()
+                && loan.epoch() >= ledger.getFirstUnfencedEpoch(loan.holder())) {
+            long expected = gateway.getStateMachine().getWithheldCredit(ResourceIds.getOwner(pool.getResource()));
+            long actual = pool.getCommitted(loan.holder(), loan.epoch()) - loan.outstanding();
+            if (actual != expected) {
+                throw Descriptions.createViolation(
+                        getReferenceData(),
+                        pool.getResource(),
+                        layout.getGroupName(loan.holder())
+                                + " relies on a withheld credit of %s, but the ledger withholds %s",
+                        expected,
+                        actual);
             }
         }
     }

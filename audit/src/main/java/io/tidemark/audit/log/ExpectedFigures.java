@@ -1,11 +1,11 @@
 package io.tidemark.audit.log;
 
-import java.util.function.ObjIntConsumer;
 import io.tidemark.ledger.WideSum;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongCounterMap;
@@ -41,7 +41,8 @@ final class ExpectedFigures {
     }
 
     Long2LongCounterMap computeRequirements(PortfolioCalculator calculator) {
-        return sumAccounts((sum, account) -> sum.addProduct(1, calculator.computeRequirement(positions.get(), account)));
+        return sumAccounts(
+                (sum, account) -> sum.addProduct(1, calculator.computeRequirement(positions.get(), account)));
     }
 
     Long2LongCounterMap computeCollectedMargins(PortfolioCalculator calculator, ExpectedCredits credits) {

@@ -46,6 +46,7 @@ final class GatewayChecker extends GroupChecker {
     private int currentSourceGroup;
     private long currentSpentCents;
     private long lastSentPrice;
+    private long lastSentLotMargin;
 
     private GatewayCredit credit;
 
@@ -126,6 +127,7 @@ final class GatewayChecker extends GroupChecker {
         }
         if (Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID) {
             lastSentPrice = Messages.wrapDecoder(placeDecoder, buffer, offset).price();
+            lastSentLotMargin = placeDecoder.lotMargin();
             if (observedReferenceData.getStatus(placeDecoder.contract()) != ContractStatus.OPEN) {
                 throw new Violation(
                         AuditedPromise.MARGIN_WITHIN_EQUITY,
@@ -227,7 +229,11 @@ final class GatewayChecker extends GroupChecker {
         } else if (event.type() == HistoryType.ACCEPTED) {
             if (event.quantity()
                     <= positions.store.getLots(event.account(), event.contract(), event.side() == Side.SELL)) {
-                checkFreeze(event, closeFunding.computeRequiredCents(event, lastSentPrice, positions.store));
+                String error = closeFunding.findError(event, lastSentPrice, lastSentLotMargin, positions.store);
+                if (error != null) {
+                    throw getEventStream(event.account())
+                            .createViolation(AuditedPromise.MARGIN_WITHIN_EQUITY, event, error);
+                }
             }
             closeFunding.addLiveCloses(event.account(), 1);
         }

@@ -1,16 +1,16 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.ResourceIds;
 import io.tidemark.escrow.Slice;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;

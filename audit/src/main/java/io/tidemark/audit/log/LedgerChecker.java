@@ -1,7 +1,5 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.protocol.wire.FillAckDecoder;
-import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.escrow.OpeningAllocation;
@@ -18,9 +16,10 @@ import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
+import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
-import io.tidemark.protocol.wire.ReserveGrantDecoder;
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.replication.Outbox;
@@ -230,7 +229,8 @@ final class LedgerChecker extends GroupChecker {
         });
         if (isOwnerOf(member)) {
             long uncollectedFreeze = fill.actingVersion() >= 5 ? Math.max(0, fill.uncollectedFreeze()) : 0;
-            loanBook.spendLoan(ResourceIds.getFunds(member), gateway, fill.epoch(), fill.frozenAmount() + uncollectedFreeze);
+            loanBook.spendLoan(
+                    ResourceIds.getFunds(member), gateway, fill.epoch(), fill.frozenAmount() + uncollectedFreeze);
             credits.observeFill(fill);
             loanBook.spendLoan(ResourceIds.getFunds(member), engineGroup, 0, fill.topUpAmount());
             positions.addLots(referenceData, fill.account(), fill.contract(), longSide, addedLots);

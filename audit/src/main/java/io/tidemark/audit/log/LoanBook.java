@@ -7,7 +7,6 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
-import io.tidemark.protocol.wire.ReserveGrantDecoder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,7 +1,7 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.margin.CloseCalculator;
-import io.tidemark.margin.LiveOrders;
+import io.tidemark.audit.reserve.CloseCalculator;
+import io.tidemark.audit.reserve.LiveOrders;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;

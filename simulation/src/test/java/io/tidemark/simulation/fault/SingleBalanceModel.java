@@ -3,10 +3,10 @@ package io.tidemark.simulation.fault;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedEvent;
-import io.tidemark.margin.CloseCalculator;
+import io.tidemark.audit.reserve.CloseCalculator;
+import io.tidemark.audit.reserve.LiveOrders;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
-import io.tidemark.margin.LiveOrders;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.Member;
 import io.tidemark.margin.PortfolioCalculator;

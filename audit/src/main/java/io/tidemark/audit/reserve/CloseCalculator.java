@@ -1,7 +1,14 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
 import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
+import io.tidemark.margin.HedgeGroup;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.OffMarketLoss;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ProductTotals;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Money;
 
 /**
@@ -44,11 +51,11 @@ public final class CloseCalculator {
     public CloseCalculator(ReferenceData referenceData, PortfolioCalculator portfolio) {
         this.referenceData = referenceData;
         this.portfolio = portfolio;
-        group = new HedgeGroup(referenceData.portfolioTerms);
-        bounds = new CloseBounds(referenceData.portfolioTerms, portfolio);
-        scenario = new ProductTotals(referenceData.portfolioTerms, ALL_CLOSES + 1);
-        search = new WorstCaseSearch(referenceData.portfolioTerms, portfolio);
-        hedgeBounds = new HedgeBounds(referenceData.portfolioTerms, portfolio, group);
+        group = new HedgeGroup(referenceData.getPortfolioTerms());
+        bounds = new CloseBounds(referenceData.getPortfolioTerms(), portfolio);
+        scenario = new ProductTotals(referenceData.getPortfolioTerms(), ALL_CLOSES + 1);
+        search = new WorstCaseSearch(referenceData.getPortfolioTerms(), portfolio);
+        hedgeBounds = new HedgeBounds(referenceData.getPortfolioTerms(), portfolio, group);
     }
 
     /** Returns whether a gateway may use {@link #computeBound} for {@code account} between two searches. */
@@ -108,13 +115,6 @@ public final class CloseCalculator {
         return Math.min(MarginMath.multiplySaturated(lots, bounds.computeLotSlack(contract)), Money.MAX_CENTS + 1);
     }
 
-    /** Returns false if no opening lot of {@code contract} raises the requirement of any portfolio by more than its margin. */
-    public boolean canExceedLotMargin(int contract) {
-        PortfolioTerms terms = referenceData.portfolioTerms;
-        int product = terms.products[contract];
-        return terms.calendarCharges[product] > 0 || terms.linkedProducts[product].length > 0;
-    }
-
     /** Returns {@link #computeBound}, or if {@code lots} open, the like bound of what they add beyond their margin. */
     public long computeUnfrozenBound(int contract, boolean isOpening, long lots) {
         long lotBound = isOpening ? bounds.computeOpeningLotExcess(contract) : bounds.computeLotBound(contract);
@@ -126,12 +126,6 @@ public final class CloseCalculator {
         return Math.min(
                 sumClosingBounds(orders, account) + sumBounds(orders.opening(), /* isOpening= */ true, account),
                 Money.MAX_CENTS + 1);
-    }
-
-    /** Returns the limit of {@link #computeIncrease} for any closes and opening orders that add no unfrozen loss. */
-    public long computeMaxIncrease(PositionStore held, LiveOrders orders, int account) {
-        return Math.min(portfolio.computeOffsetMargin(held, account), Money.MAX_CENTS + 1)
-                + orders.losses().sumLossesBeyondMargin(account, portfolio);
     }
 
     /**
@@ -452,7 +446,7 @@ public final class CloseCalculator {
                 shortLots -= removedLots;
             }
             long lotMargin = portfolio.getLotMargin(contract);
-            int weight = referenceData.portfolioTerms.weights[contract];
+            int weight = referenceData.getPortfolioTerms().weights[contract];
             for (int outcome = NO_CLOSES; outcome <= ALL_CLOSES; outcome++) {
                 scenario.addPosition(
                         index,

@@ -1,7 +1,11 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Prices;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,15 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
 import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.HedgeGroup;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PortfolioTerms;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ProductTotals;
+import io.tidemark.margin.Spread;
+import io.tidemark.margin.SpreadLosses;
 import io.tidemark.protocol.Money;
 import java.util.Arrays;
 

@@ -1,4 +1,4 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
 /**
  * The totals that the live orders of one account can give one product, for {@link HedgeBounds}. Amounts are cents, and weights are

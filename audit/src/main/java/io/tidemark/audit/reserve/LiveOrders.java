@@ -1,4 +1,6 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
+
+import io.tidemark.margin.PositionStore;
 
 /**
  * The live orders of accounts, as a {@link CloseCalculator} reads them.

@@ -1,4 +1,8 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
+
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.ProductTotals;
+import io.tidemark.margin.Spread;
 
 /**
  * Bounds from below the fraction of each product's scan that spreads credit, if the product's delta can be anywhere in an interval.

@@ -1,5 +1,10 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PortfolioTerms;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.Spread;
+import io.tidemark.margin.SpreadLosses;
 import io.tidemark.protocol.Money;
 import java.util.Arrays;
 

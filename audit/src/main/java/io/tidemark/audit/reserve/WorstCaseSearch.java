@@ -1,7 +1,13 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
 import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
+import io.tidemark.margin.HedgeGroup;
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PortfolioTerms;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ProductTotals;
 import java.util.Arrays;
 
 /**

@@ -1,7 +1,12 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.HedgeGroup;
+import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.margin.PositionStore;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceDataBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -185,8 +190,8 @@ class CloseBoundsPropertyTest {
             List<LiveOrder> closes = drawOrders(trial, orders, /* maxLots= */ seed % 2 == 0 ? 8 : 2_000).stream()
                     .filter(order -> !order.isOpening())
                     .toList();
-            var group = new HedgeGroup(trial.data.portfolioTerms);
-            var bounds = new HedgeBounds(trial.data.portfolioTerms, trial.portfolio, group);
+            var group = new HedgeGroup(trial.data.getPortfolioTerms());
+            var bounds = new HedgeBounds(trial.data.getPortfolioTerms(), trial.portfolio, group);
             group.indexPositions(trial.held, ACCOUNT);
             long bound = orders.losses().sumLossesBeyondMargin(ACCOUNT, trial.portfolio);
             for (LiveOrder close : closes) {

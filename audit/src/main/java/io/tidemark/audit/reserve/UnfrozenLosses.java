@@ -1,10 +1,9 @@
-package io.tidemark.margin;
+package io.tidemark.audit.reserve;
 
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Invariant;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -80,21 +79,6 @@ public final class UnfrozenLosses {
             cents = addProduct(cents, row[offset + LOTS], Math.max(0, row[offset + LOT_LOSS] - lotMargin));
         }
         return cents;
-    }
-
-    public void writeAccount(int account, DataOutput output) throws IOException {
-        long[] row = getRow(account);
-        for (int offset = 0; offset < getEnd(row); offset++) {
-            output.writeLong(row[offset]);
-        }
-    }
-
-    /** Adds the losses that {@link #writeAccount} wrote. */
-    public void readAccount(int account, DataInput input) throws IOException {
-        for (long count = input.readLong(); count > 0; count--) {
-            long side = input.readLong();
-            addLots(account, (int) (side >> 1), /* isLong= */ (side & 1) == 1, input.readLong(), input.readLong());
-        }
     }
 
     /** Returns the sum of the losses on one side of a position, with each lot's limited to {@code maxLotLoss}. */
