@@ -38,7 +38,7 @@ class SteepChainTest extends ScriptedTest {
     @Test
     void requestsAndFillsOfAFundedAccountTakeFewSearches() {
         assertSucceeds(createOrder(COUNTERPARTY, 1, Side.SELL, Effect.OPEN, 100, "100"));
-        long searchCount = exchange.getGateway(0).getCloseSearchCount();
+        long searchCount = exchange.getGateway(0).getReserveEvaluationCount();
 
         for (int contract = 0; contract < 2 * PRODUCT_COUNT; contract += 2) {
             var close = createOrder(0, contract, Side.SELL, Effect.CLOSE, 1, "101");
@@ -49,19 +49,19 @@ class SteepChainTest extends ScriptedTest {
             assertResponse(createCancel(quote), Reason.NONE);
         }
 
-        assertThat(exchange.getGateway(0).getCloseSearchCount() - searchCount).isLessThan(10);
+        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount).isLessThan(10);
     }
 
     @Test
     void burstWhoseEstimateExceedsTheSliceTakesFewSearches() {
         earnCreditBeyondTheSlice();
-        long searchCount = exchange.getGateway(0).getCloseSearchCount();
+        long searchCount = exchange.getGateway(0).getReserveEvaluationCount();
 
         List<Call> calls = sendBurst(60);
         runForMs(200);
 
         assertThat(calls).filteredOn(call -> call.getReason() != Reason.NONE).isEmpty();
-        assertThat(exchange.getGateway(0).getCloseSearchCount() - searchCount).isLessThan(10);
+        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount).isLessThan(10);
     }
 
     @ParameterizedTest

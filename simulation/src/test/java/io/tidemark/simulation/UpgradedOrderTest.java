@@ -101,7 +101,9 @@ class UpgradedOrderTest {
     void upgradedOpeningOrderThatUndoesASpreadIsCounted() throws IOException {
         sendSell(previousGateway, Y, Effect.OPEN, "100");
 
-        assertThat(upgradeGateway().hasReservedOpeningLots(0)).isTrue();
+        runEntries(upgradeGateway(), 1, 1);
+
+        assertThat(sentTemplateIds).contains(CreditRequestEncoder.TEMPLATE_ID);
     }
 
     @Test
