@@ -65,6 +65,10 @@ final class SampledMargins {
         return terms;
     }
 
+    MarginRanges getRanges() {
+        return ranges;
+    }
+
     LinearBounds getLinearBounds() {
         return linearBounds;
     }
