@@ -1,5 +1,6 @@
 package io.tidemark.engine;
 
+import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
@@ -67,8 +68,10 @@ final class Reporter {
     void reportFill(
             ReferenceData referenceData, BookOrder order, long tradeId, long price, int quantity, long lotMargin) {
         long collected = order.isOpening() ? Math.multiplyExact(lotMargin, quantity) : 0;
-        long freeze = Math.multiplyExact(order.getLotMargin(), quantity);
-        // The freeze of a close is negative if the shard retains the margin that it releases.
+        // The freeze of a close is negative if the shard retains the margin that it releases. No funds bound that margin.
+        long freeze = order.getLotMargin() < 0
+                ? -MarginMath.capCents(MarginMath.multiplySaturated(-order.getLotMargin(), quantity))
+                : Math.multiplyExact(order.getLotMargin(), quantity);
         long frozenAmount = Math.min(collected, Math.max(0, freeze));
         filled.getEncoder()
                 .orderKey(order.getKey())

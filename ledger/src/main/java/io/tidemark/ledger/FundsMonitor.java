@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.escrow.Pool;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
@@ -25,6 +26,7 @@ final class FundsMonitor {
     private final GrantedLeases leases;
     private final FeedMonitor feeds;
     final ReportedExposures exposures;
+    final UnreachableEngines unreachableEngines;
 
     /** Whether a gateway's report arrived in this entry. */
     private boolean hasNewReport;
@@ -57,6 +59,7 @@ final class FundsMonitor {
         this.leases = leases;
         this.feeds = feeds;
         exposures = new ReportedExposures(shard);
+        unreachableEngines = new UnreachableEngines(shard, members);
     }
 
     /** Must follow every change of the member's cash or valuation. */
@@ -78,6 +81,15 @@ final class FundsMonitor {
 
     void onClaim(LedgerMember member) {
         membersToReview.set(member.index);
+    }
+
+    void onEngineStatus(int gateway, EngineStatusDecoder status) {
+        unreachableEngines.onStatus(gateway, status);
+        for (LedgerMember member : members.listMembers()) {
+            if (!members.getHedgeCredits().listUnconfirmedAccounts(member).isEmpty()) {
+                membersToReview.set(member.index);
+            }
+        }
     }
 
     void onMarginTermsChange(ReferenceData previousData) {
@@ -310,7 +322,7 @@ final class FundsMonitor {
     private void updateUnconfirmedCredit(LedgerMember member) {
         Pool pool = shard.getFundsPool(member);
         if (member.withdrawalHold > 0 || pool.hasClaimOrDenial()) {
-            long cents = members.getHedgeCredits().computeUnconfirmedCredit(member) - Math.min(0, sumMargin(member));
+            long cents = members.getHedgeCredits().computeUnconfirmedCredit(member, unreachableEngines::isConfirmationExpected) - Math.min(0, sumMargin(member));
             shard.lender.setUnconfirmedCredit(pool, cents);
         }
     }

@@ -96,11 +96,13 @@ final class HedgeCredits {
         return computeMarginBesidesReserves(member, credit -> false);
     }
 
-    /** Returns the most that the confirmations of the member's reported fills can free at the shard. */
-    long computeUnconfirmedCredit(LedgerMember member) {
+    /** Returns the most that the confirmations of the member's selected accounts can free at the shard. */
+    long computeUnconfirmedCredit(LedgerMember member, Predicate<AccountCredit> filter) {
         long cents = 0;
         for (AccountCredit credit : listUnconfirmedAccounts(member)) {
+            if (filter.test(credit)) {
             cents = WideSum.clampResult(cents + computeUnconfirmedCredit(member.valuation, credit));
+}
         }
         return cents;
     }

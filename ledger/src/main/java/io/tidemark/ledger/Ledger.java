@@ -326,12 +326,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                         sourceGroup,
                         Messages.wrapDecoder(new MarginTermsAckDecoder(), buffer, offset)
                                 .changeNumber());
-            // Only a gateway of release 0.4.0 sent the next three.
+            case EngineStatusDecoder.TEMPLATE_ID ->
+                monitor.onEngineStatus(sourceGroup, Messages.wrapDecoder(new EngineStatusDecoder(), buffer, offset));
+            // Only a gateway of release 0.4.0 sent the next two.
             case FillAckDecoder.TEMPLATE_ID ->
                 confirmations.onFillAck(Messages.wrapDecoder(new FillAckDecoder(), buffer, offset));
             case LossReturnDecoder.TEMPLATE_ID ->
                 carriedLosses.onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
-            case EngineStatusDecoder.TEMPLATE_ID -> {}
             case RevaluationRequestDecoder.TEMPLATE_ID ->
                 deferrals.onRevaluationRequest(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)
                         .member());
@@ -435,6 +436,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         confirmations.writeSnapshot(output);
         termsCredits.writeSnapshot(output);
         carriedLosses.writeSnapshot(output);
+        monitor.unreachableEngines.writeSnapshot(output);
         deferrals.writeSnapshot(output);
         changeLog.writeSnapshot(output);
         transfers.writeSnapshot(output);
@@ -463,6 +465,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         confirmations.readSnapshot(input);
         termsCredits.readSnapshot(input);
         carriedLosses.readSnapshot(input);
+        monitor.unreachableEngines.readSnapshot(input);
         deferrals.readSnapshot(input);
         changeLog.readSnapshot(input);
         transfers.readSnapshot(input);

@@ -73,7 +73,7 @@ class BoundaryValueTest {
         assertThat(exchange.getEvents()).map(AuditedEvent::type).contains(HistoryType.FILLED, HistoryType.REJECTED);
         for (int member = 0; member < MEMBER_COUNT; member++) {
             LedgerFunds funds = exchange.getLedgerFunds(member);
-            assertThat(exchange.getAvailableFunds(member)).isNotNegative();
+            assertThat(exchange.getAvailableFunds(member)).as("%s", funds).isNotNegative();
             assertThat(funds.recordedEquity()).isBetween(0L, Math.max(0, funds.cash()) + funds.pendingLoss());
             assertThat(funds.collected()).isBetween(0L, funds.requirement());
         }

@@ -96,7 +96,7 @@ final class ExpectedCredits {
     /** Returns false if the account has reached a later epoch. */
     boolean tryEnterEpoch(int account, int epoch) {
         if (epoch > epochs.get(account)) {
-            epochs.put(account, epoch);
+            epochs.addAndGet(account, epoch - epochs.get(account));
             withheldCredits.remove(account);
             confirmedLots.clearLots(account);
         }
@@ -106,8 +106,8 @@ final class ExpectedCredits {
     private void copyFromLedger() {
         listAccounts().forEach(account -> {
             setLots(account, ledger.getConfirmedPositions());
-            epochs.put(account, ledger.getAccountEpoch(account));
-            withheldCredits.put(account, ledger.getWithheldCredit(account));
+            epochs.addAndGet(account, ledger.getAccountEpoch(account) - epochs.get(account));
+            withheldCredits.addAndGet(account, ledger.getWithheldCredit(account) - withheldCredits.get(account));
             uncertainGateways.set(ledger.getReferenceData().getAccountGateway(account));
         });
     }

@@ -58,7 +58,7 @@ final class CloseSections {
         });
     }
 
-    /** Writes the sections of the confirmations, the terms credits and the carried losses. */
+    /** Writes the sections of the confirmations, the terms credits, the carried losses and the unreachable engines. */
     void writeCredits(DataOutput output) throws IOException {
         var confirmedPositions = new PositionStore();
         listAccounts()
@@ -96,6 +96,10 @@ final class CloseSections {
             output.writeInt(loss.member());
             output.writeLong(loss.cents());
         });
+
+        for (BitSet engines : getField(gatewayPositions, "unreachableEngines", BitSet[].class)) {
+            Snapshots.writeBits(output, engines);
+        }
     }
 
     private IntStream listAccounts() {
