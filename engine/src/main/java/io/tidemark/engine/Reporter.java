@@ -68,7 +68,8 @@ final class Reporter {
     void reportFill(
             ReferenceData referenceData, BookOrder order, long tradeId, long price, int quantity, long lotMargin) {
         long collected = order.isOpening() ? Math.multiplyExact(lotMargin, quantity) : 0;
-        // The freeze of a close is negative if the shard retains the margin that it releases. No funds bound that margin.
+        // The freeze of a close is negative if the shard retains the margin that it releases. No funds bound that
+        // margin.
         long freeze = order.getLotMargin() < 0
                 ? -MarginMath.capCents(MarginMath.multiplySaturated(-order.getLotMargin(), quantity))
                 : Math.multiplyExact(order.getLotMargin(), quantity);

@@ -1,11 +1,11 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.escrow.Pool;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
 import io.tidemark.protocol.wire.MarkPublicationRequestEncoder;
@@ -322,7 +322,9 @@ final class FundsMonitor {
     private void updateUnconfirmedCredit(LedgerMember member) {
         Pool pool = shard.getFundsPool(member);
         if (member.withdrawalHold > 0 || pool.hasClaimOrDenial()) {
-            long cents = members.getHedgeCredits().computeUnconfirmedCredit(member, unreachableEngines::isConfirmationExpected) - Math.min(0, sumMargin(member));
+            long cents = members.getHedgeCredits()
+                            .computeUnconfirmedCredit(member, unreachableEngines::isConfirmationExpected)
+                    - Math.min(0, sumMargin(member));
             shard.lender.setUnconfirmedCredit(pool, cents);
         }
     }

@@ -101,8 +101,8 @@ final class HedgeCredits {
         long cents = 0;
         for (AccountCredit credit : listUnconfirmedAccounts(member)) {
             if (filter.test(credit)) {
-            cents = WideSum.clampResult(cents + computeUnconfirmedCredit(member.valuation, credit));
-}
+                cents = WideSum.clampResult(cents + computeUnconfirmedCredit(member.valuation, credit));
+            }
         }
         return cents;
     }

@@ -54,8 +54,10 @@ final class UnreachableEngines {
         for (int entry = 0; entry < first.getEntryCount(account); entry++) {
             int contract = first.getEntryContract(account, entry);
             if (engines.get(shard.getReferenceData().getContract(contract).engine())
-                    && (first.getEntryLongLots(account, entry) != second.getLots(account, contract, /* longSide= */ true)
-                            || first.getEntryShortLots(account, entry) != second.getLots(account, contract, /* longSide= */ false))) {
+                    && (first.getEntryLongLots(account, entry)
+                                    != second.getLots(account, contract, /* longSide= */ true)
+                            || first.getEntryShortLots(account, entry)
+                                    != second.getLots(account, contract, /* longSide= */ false))) {
                 return false;
             }
         }

@@ -53,7 +53,9 @@ class ExtremeValueTest {
 
         for (int member = 0; member < MEMBER_COUNT; member++) {
             LedgerFunds funds = exchange.getLedgerFunds(member);
-            assertThat(exchange.getFrozenFunds(member) + funds.collected()).as("%s", funds).isBetween(0L, funds.recordedEquity());
+            assertThat(exchange.getFrozenFunds(member) + funds.collected())
+                    .as("%s", funds)
+                    .isBetween(0L, funds.recordedEquity());
         }
     }
 

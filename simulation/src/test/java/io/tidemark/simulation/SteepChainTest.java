@@ -49,7 +49,8 @@ class SteepChainTest extends ScriptedTest {
             assertResponse(createCancel(quote), Reason.NONE);
         }
 
-        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount).isLessThan(10);
+        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount)
+                .isLessThan(10);
     }
 
     @Test
@@ -61,7 +62,8 @@ class SteepChainTest extends ScriptedTest {
         runForMs(200);
 
         assertThat(calls).filteredOn(call -> call.getReason() != Reason.NONE).isEmpty();
-        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount).isLessThan(10);
+        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount)
+                .isLessThan(10);
     }
 
     @ParameterizedTest
