@@ -221,8 +221,8 @@ final class Admission {
     }
 
     /**
-     * Tries ever smaller claims: with the loss frozen as far as the released margin does not cover it; with that margin retained as far as
-     * no loss needs it; and with all of it retained. The price is protected where the loss is not secured.
+     * The released margin covers the loss first. The shard retains the rest, which lowers the reserve; in a large account only after a
+     * denial. If funds are short, the close next freezes no loss, and at last has all margin retained. Its price is then protected.
      */
     private Reason evaluateClosingOrder(Request request, AccountState account, Reason denial) {
         int lots = (int) request.quantity;
@@ -235,12 +235,16 @@ final class Admission {
             return Reason.NONE;
         }
         long releasedMargin = contracts.getPortfolio().getLotMargin(request.contract);
-        long lotMargin = request.price == Messages.NO_PRICE ? 0 : Math.max(0, uncoveredLoss);
+        long unfrozenLotMargin = Math.min(0, uncoveredLoss);
+        long lotMargin = request.price == Messages.NO_PRICE ? unfrozenLotMargin : uncoveredLoss;
+        lotMargin = account.hasConfirmedLots && !account.isLarge ? lotMargin : Math.max(0, lotMargin);
         Reason outcome = funding.fundNewClose(request, account, lotMargin, denial);
-        while (outcome != Reason.NONE && outcome != Request.PARKED && lotMargin > -releasedMargin) {
-            request.wasCreditUnavailable = outcome == Reason.CREDIT_UNAVAILABLE;
-            lotMargin = lotMargin > Math.min(0, uncoveredLoss) ? Math.min(0, uncoveredLoss) : -releasedMargin;
-            outcome = funding.fundNewClose(request, account, lotMargin, outcome);
+        for (int attempt = 0; attempt < 2 && outcome != Reason.NONE && outcome != Request.PARKED; attempt++) {
+            if (attempt == 0 || lotMargin > -releasedMargin) {
+                request.wasCreditUnavailable = outcome == Reason.CREDIT_UNAVAILABLE;
+                lotMargin = attempt == 0 ? unfrozenLotMargin : -releasedMargin;
+                outcome = funding.fundNewClose(request, account, lotMargin, outcome);
+            }
         }
         outcome = funding.judgeStep(request, account, request.contract, request.isBuy, lots, outcome);
         if (outcome == Reason.NONE) {

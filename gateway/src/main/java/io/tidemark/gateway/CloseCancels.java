@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.StepPacer;
-import io.tidemark.margin.CreditRanges;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Queue;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +34,7 @@ final class CloseCancels {
         PositionStore keptClosingLots = new PositionStore();
         PositionStore keptOpeningLots = new PositionStore();
 
-        /** The key of the bisected order if it is kept, or 0. */
-        long keptBisectedKey;
+        final LongArrayList keptRetainedKeys = new LongArrayList();
 
         long maxCents;
         Reason reason = Reason.NONE;
@@ -122,7 +121,7 @@ final class CloseCancels {
             Snapshots.writeEach(output, review.keys, output::writeLong);
             review.keptClosingLots.writeTo(output);
             review.keptOpeningLots.writeTo(output);
-            output.writeLong(review.keptBisectedKey);
+            Snapshots.writeEach(output, review.keptRetainedKeys, output::writeLong);
             output.writeLong(review.maxCents);
             output.writeShort(review.reason.value());
             output.writeBoolean(review.isRepeatDue);
@@ -135,7 +134,7 @@ final class CloseCancels {
             Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
             review.keptClosingLots = PositionStore.readFrom(input);
             review.keptOpeningLots = PositionStore.readFrom(input);
-            review.keptBisectedKey = input.readLong();
+            Snapshots.readEach(input, () -> review.keptRetainedKeys.addLong(input.readLong()));
             review.maxCents = input.readLong();
             review.reason = Reason.get(input.readShort());
             review.isRepeatDue = input.readBoolean();
@@ -147,7 +146,7 @@ final class CloseCancels {
         review.isRepeatDue = false;
         review.keptClosingLots = new PositionStore();
         review.keptOpeningLots = new PositionStore();
-        review.keptBisectedKey = 0;
+        review.keptRetainedKeys.clear();
         orders.streamOrders(review.account)
                 .filter(order -> order.isCountedByReserve() && order.epoch == holder.getEpoch())
                 .sorted(Comparator.comparing((Order order) -> canCancel(review, order))
@@ -181,17 +180,15 @@ final class CloseCancels {
     }
 
     private long computeKeptNeed(Review review) {
-        CreditRanges ranges = needs.loadPositions(review.account);
-        ranges.addOrders(review.keptClosingLots, /* isOpening= */ false);
-        ranges.addOrders(review.keptOpeningLots, /* isOpening= */ true);
-        long key = review.keptBisectedKey;
-        Order bisected = key != 0 && key == review.account.bisectedOrderKey ? orders.getByKey(key) : null;
-        // A replace may have enlarged the order since its visit.
-        boolean isIncluded = bisected != null
-                && (bisected.isOpening ? review.keptOpeningLots : review.keptClosingLots)
-                                .getLots(bisected.account, bisected.contract, bisected.isLongSide())
-                        >= bisected.heldLots;
-        return needs.computeNeed(isIncluded ? bisected : null);
+        AccountState account = review.account;
+        needs.loadPositions(account);
+        return needs.computeNeed(
+                account,
+                review.keptClosingLots,
+                review.keptOpeningLots,
+                review.keptRetainedKeys,
+                /* further= */ null,
+                account.bisectedOrderKey);
     }
 
     private static void addKeptLots(Review review, Order order, long sign) {
@@ -202,8 +199,10 @@ final class CloseCancels {
                 order.isOpening ? 0 : sign * order.heldLots);
         review.keptOpeningLots.addLots(
                 order.account, order.contract, /* longSide= */ order.isBuy, sign * order.reservedOpeningLots);
-        if (order.key == review.account.bisectedOrderKey) {
-            review.keptBisectedKey = sign > 0 ? order.key : 0;
+        if (sign < 0) {
+            review.keptRetainedKeys.removeLong(order.key);
+        } else if (review.account.isRetained(order)) {
+            review.keptRetainedKeys.addLong(order.key);
         }
     }
 }

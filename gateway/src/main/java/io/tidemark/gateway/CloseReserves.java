@@ -4,7 +4,6 @@ import static io.tidemark.margin.MarginMath.capCents;
 
 import io.tidemark.escrow.Holder;
 import io.tidemark.escrow.Slice;
-import io.tidemark.margin.CreditRanges;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.replication.StateMachine;
@@ -13,8 +12,9 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Keeps each account's <em>close reserve</em> at its {@linkplain ReserveNeeds need}. The shard grants the hedge credit of the
@@ -42,7 +42,7 @@ final class CloseReserves {
     }
 
     private final AccountStates accounts;
-    private final OrderTable orders;
+
     private final Holder holder;
     private final SampledMargins margins;
     private final ConfirmedPositions confirmed;
@@ -61,14 +61,13 @@ final class CloseReserves {
 
     CloseReserves(
             AccountStates accounts,
-            OrderTable orders,
             Holder holder,
             SampledMargins margins,
             ConfirmedPositions confirmed,
             ReserveNeeds needs,
             SpreadExits exits) {
         this.accounts = accounts;
-        this.orders = orders;
+
         this.holder = holder;
         this.margins = margins;
         this.confirmed = confirmed;
@@ -85,15 +84,14 @@ final class CloseReserves {
         return exits;
     }
 
-    /** Returns what a further order of {@code lots} adds to the reserve. The order takes {@code otherCents} of the slice besides. */
-    long computeIncrease(
-            AccountState account, int contract, boolean isLong, boolean isOpening, int lots, long otherCents) {
+    /** Returns what {@code further} adds to the reserve, without a bisection. Its order takes {@code otherCents} of the slice besides. */
+    long computeIncrease(AccountState account, FurtherLots further, long otherCents) {
         if (!account.hasConfirmedLots) {
             return 0;
         }
         margins.sampleMarksIfDue();
-        long bound = margins.getLinearBounds().computeBound(contract, isOpening, lots);
-        if (bound == 0) {
+        long bound = margins.getLinearBounds().computeBound(further.contract, further.isOpening, further.lots);
+        if (bound == 0 && further.isOpening) {
             return 0;
         }
         if (account.isLarge ? isOutdated(account) : needs.isLarge(account)) {
@@ -106,52 +104,25 @@ final class CloseReserves {
                 return increase;
             }
         }
-        long need = computeRangeNeed(account, contract, isLong, isOpening, lots);
-        return toIncrease(account, contract, isLong, isOpening, lots, need, otherCents);
+        return toIncrease(account, further, computeNeed(account, further, ReserveNeeds.NO_LEG), otherCents);
     }
 
-    /** Returns the need with a further order of {@code lots}, without a bisection. */
-    long computeRangeNeed(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
-        return loadOrders(account, contract, isLong, isOpening, lots).computeReserve();
-    }
-
-    /**
-     * Returns the need with {@code lots} more lots and one bisected order: {@code bisected}, or the further order if that is null.
-     *
-     * @param lotMargin of the further order, or of the further version of {@code replaced}
-     */
-    long computeBisectedNeed(
-            AccountState account,
-            int contract,
-            boolean isLong,
-            boolean isOpening,
-            int lots,
-            long lotMargin,
-            @Nullable Order replaced,
-            @Nullable Order bisected) {
-        CreditRanges ranges = loadOrders(account, contract, isLong, isOpening, lots);
-        if (!ReserveNeeds.tryChargeBisection(account, nowNs)) {
-            return ranges.computeReserve();
-        } else if (bisected == null) {
-            return ranges.computeBisectedReserve(contract, isLong, isOpening, lots, Math.max(0, -lotMargin));
+    /** Returns the need with {@code further}. {@code bisectedKey} is as in {@link ReserveNeeds#computeNeed}, and subject to the member's budget. */
+    long computeNeed(AccountState account, FurtherLots further, long bisectedKey) {
+        margins.sampleMarksIfDue();
+        if (account.isLinear || account.hasUnconfirmedLots) {
+            resizeReserve(account, Resize.TIGHT);
         }
-        return bisected == replaced
-                ? needs.computeNeed(bisected, isOpening == bisected.isOpening ? lots : 0, lotMargin)
-                : needs.computeNeed(bisected);
+        needs.loadPositions(account);
+        boolean isBisected = bisectedKey != ReserveNeeds.NO_LEG && ReserveNeeds.tryChargeBisection(account, nowNs);
+        return needs.computeNeed(account, further, isBisected ? bisectedKey : ReserveNeeds.NO_LEG);
     }
 
     /**
-     * Returns what a further order must add for {@code need}. One that can remove credit also funds what the live orders lack, because it
-     * may fill in their place.
+     * Returns what {@code further} must add for {@code need}. An order that can remove credit also funds what the live orders lack,
+     * because it may fill in their place.
      */
-    long toIncrease(
-            AccountState account,
-            int contract,
-            boolean isLong,
-            boolean isOpening,
-            int lots,
-            long need,
-            long otherCents) {
+    long toIncrease(AccountState account, FurtherLots further, long need, long otherCents) {
         long increase = Math.max(0, need - account.getUsableReserve());
         if (increase == 0 || increase + otherCents <= getIdleFunds(account)) {
             return increase;
@@ -160,22 +131,33 @@ final class CloseReserves {
             resizeReserve(account, Resize.TIGHT);
         }
         long addedNeed = Math.max(0, need - account.getReserve() - account.unfundedReserve);
-        if (account.unfundedReserve > 0 && exits.allowsDeficit(account, getBisectedOrder(account))) {
+        if (account.unfundedReserve > 0 && allowsDeficit(account)) {
             return addedNeed;
         }
-        if (addedNeed == 0) {
-            CreditRanges ranges = needs.loadPositions(account);
-            ranges.addOrder(contract, isLong, isOpening, lots);
-            if (lots > 0 && ranges.computeReserve() == 0) {
-                return 0;
-            }
-        }
-        return Math.max(0, need - account.getUsableReserve());
+        return addedNeed == 0 && further.replaced == null && needs.computeOwnNeed(account, further) == 0
+                ? 0
+                : Math.max(0, need - account.getUsableReserve());
     }
 
-    @Nullable
-    Order getBisectedOrder(AccountState account) {
-        return account.bisectedOrderKey == 0 ? null : orders.getByKey(account.bisectedOrderKey);
+    /** Follows the acceptance of a close whose released margin the shard retains. */
+    void addRetainedClose(AccountState account, Order close) {
+        if (account.retainedKeys == null) {
+            account.retainedKeys = new LongArrayList();
+        }
+        if (account.retainedKeys.size() < ReserveNeeds.MAX_RETAINED_CLOSE_COUNT) {
+            account.retainedKeys.addLong(close.key);
+        }
+    }
+
+    /** Bisects the leg of the account's oldest retained close, unless it has a bisected order. Returns whether that lowers the deficit. */
+    boolean tryBisectRetainedClose(AccountState account) {
+        long previousDeficit = account.unfundedReserve;
+        if (account.bisectedOrderKey == ReserveNeeds.NO_LEG && account.hasRetainedCloses()) {
+            account.bisectedOrderKey =
+                    Objects.requireNonNull(account.retainedKeys).getLong(0);
+            resizeReserve(account, Resize.REVIEW);
+        }
+        return account.unfundedReserve < previousDeficit;
     }
 
     /** Follows the addition of {@code lots} to an order, for which the caller has taken {@code cents} from the slice. */
@@ -242,6 +224,9 @@ final class CloseReserves {
     /** Precedes the removal of {@code order}, which holds nothing. Returns whether the account takes orders again after a fence. */
     boolean onOrderEnded(AccountState account, Order order) {
         account.bisectedOrderKey = account.bisectedOrderKey == order.key ? 0 : account.bisectedOrderKey;
+        if (account.retainedKeys != null) {
+            account.retainedKeys.removeLong(order.key);
+        }
         if (account.fencedOrderCount == 0 || order.epoch == holder.getEpoch() || --account.fencedOrderCount > 0) {
             return false;
         }
@@ -291,7 +276,7 @@ final class CloseReserves {
 
     /** Returns whether the account has orders that are neither funded nor allowed without funds. */
     boolean awaitsFunding(AccountState account) {
-        return account.isDeficitDue && !exits.allowsDeficit(account, getBisectedOrder(account));
+        return account.isDeficitDue && !allowsDeficit(account);
     }
 
     boolean isOutdated(AccountState account) {
@@ -323,7 +308,8 @@ final class CloseReserves {
         account.unfundedReserve = 0;
         account.isDeficitDue = false;
         account.carriedDeficit = 0;
-        account.bisectedOrderKey = 0;
+        account.bisectedOrderKey = ReserveNeeds.NO_LEG;
+        account.retainedKeys = null;
     }
 
     /** Confirms the first positions after an upgrade. What the orders lack only by today's rule is a carried deficit. */
@@ -383,16 +369,10 @@ final class CloseReserves {
         exits.readSnapshot(input, accounts);
     }
 
-    /** Starts a computation with the live orders and a further one. The ranges require that all fills are confirmed. */
-    private CreditRanges loadOrders(AccountState account, int contract, boolean isLong, boolean isOpening, int lots) {
-        margins.sampleMarksIfDue();
-        if (account.isLinear || account.hasUnconfirmedLots) {
-            resizeReserve(account, Resize.TIGHT);
-        }
-        needs.loadPositions(account);
-        CreditRanges ranges = needs.addLiveOrders();
-        ranges.addOrder(contract, isLong, isOpening, lots);
-        return ranges;
+    /** A step is measured by the requirement, so it counts all released margin, which a higher mark raises above the retained one. */
+    private boolean allowsDeficit(AccountState account) {
+        long unretainedCents = account.isExitingSpread ? needs.sumUnretainedMargin(account) : 0;
+        return exits.allowsDeficit(account, Math.max(0, account.unfundedReserve - unretainedCents));
     }
 
     private long resizeReserve(AccountState account, Resize kind) {
@@ -454,17 +434,15 @@ final class CloseReserves {
 
     /** Without a budget for the bisection, the earlier bound stays in force until the next review. */
     private long computeLiveNeed(AccountState account, Resize kind, long covered) {
-        if (account.hedgeCredit == 0) {
-            return 0;
-        }
-        CreditRanges ranges = needs.addLiveOrders();
-        Order bisected = getBisectedOrder(account);
-        if (bisected == null || kind == Resize.REVIEW || ReserveNeeds.tryChargeBisection(account, nowNs)) {
-            return needs.computeNeed(bisected);
+        long key = account.bisectedOrderKey;
+        if (key == ReserveNeeds.NO_LEG || kind == Resize.REVIEW || ReserveNeeds.tryChargeBisection(account, nowNs)) {
+            return needs.computeNeed(account, /* further= */ null, key);
         }
         account.marginVersion = margins.getVersion() - 1;
         hasNewDeficit = true;
-        return Math.min(ranges.computeReserve(), Math.max(0, covered + account.unfundedReserve));
+        return Math.min(
+                needs.computeNeed(account, /* further= */ null, ReserveNeeds.NO_LEG),
+                Math.max(0, covered + account.unfundedReserve));
     }
 
     /** Ends the confirmation with a reserve of {@code need}, up to {@code covered}. Returns the cents that become idle. */

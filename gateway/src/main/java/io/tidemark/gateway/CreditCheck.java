@@ -143,7 +143,7 @@ final class CreditCheck {
         return leases.areHeld(account);
     }
 
-    private boolean hasIdleFunds(AccountState account, long cents) {
+    boolean hasIdleFunds(AccountState account, long cents) {
         return leases.areHeld(account)
                 && !isInMarginCall(account.member.index)
                 && cents <= account.member.getFundsSlice().getIdle();

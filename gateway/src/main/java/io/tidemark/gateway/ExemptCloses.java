@@ -76,7 +76,7 @@ final class ExemptCloses {
     private boolean isUnsecured(Order close, AccountState account, long price, long lotMargin) {
         long uncoveredLoss = contracts.computeUncoveredLoss(close.contract, close.isBuy, price);
         boolean hasLoss = uncoveredLoss > -contracts.getPortfolio().getLotMargin(close.contract);
-        return hasLoss && uncoveredLoss > (account.bisectedOrderKey == close.key ? lotMargin : Math.max(0, lotMargin));
+        return hasLoss && uncoveredLoss > (account.isRetained(close) ? lotMargin : Math.max(0, lotMargin));
     }
 
     private static void setExempt(Order order, AccountState account, boolean isExempt) {

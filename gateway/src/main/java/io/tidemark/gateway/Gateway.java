@@ -178,10 +178,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         margins = new SampledMargins(contracts, engines, exchange.referenceData());
         var confirmed = new ConfirmedPositions(layout, accounts, positions, exchange.referenceData(), outbox);
-        reserveNeeds = new ReserveNeeds(margins, confirmed, positions);
+        reserveNeeds = new ReserveNeeds(margins, confirmed, positions, orders);
         closeCancels = new CloseCancels(contracts, orders, holder, reserveNeeds, pacer, engines);
         var exits = new SpreadExits(settings, contracts, positions, stepPermits);
-        reserves = new CloseReserves(accounts, orders, holder, margins, confirmed, reserveNeeds, exits);
+        reserves = new CloseReserves(accounts, holder, margins, confirmed, reserveNeeds, exits);
         reserveClaims = new ReserveClaims(layout, holder, reserves, closeCancels, writer);
         reserveChanges =
                 new ReserveChanges(accounts, positions, orders, holder, margins, confirmed, reserves, reserveClaims);
@@ -190,7 +190,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         reserveReviews =
                 new ReserveReviews(accounts, margins, reserves, reserveClaims, exemptCloses, cancelRelay, writer);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, margins, counters);
-        funding = new OrderFunding(contracts, credit, reserves);
+        funding = new OrderFunding(contracts, positions, engines, credit, reserves);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
 

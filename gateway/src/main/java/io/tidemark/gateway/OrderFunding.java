@@ -1,6 +1,7 @@
 package io.tidemark.gateway;
 
 import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.PositionStore;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
 import org.jspecify.annotations.Nullable;
@@ -12,11 +13,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class OrderFunding {
     private final Contracts contracts;
+    private final Positions positions;
+    private final EngineChannels engines;
     private final CreditCheck credit;
     private final CloseReserves reserves;
+    private final FurtherLots further = new FurtherLots();
     private long nowNs;
 
-    OrderFunding(Contracts contracts, CreditCheck credit, CloseReserves reserves) {
+    OrderFunding(
+            Contracts contracts,
+            Positions positions,
+            EngineChannels engines,
+            CreditCheck credit,
+            CloseReserves reserves) {
+        this.positions = positions;
+        this.engines = engines;
         this.contracts = contracts;
         this.credit = credit;
         this.reserves = reserves;
@@ -33,7 +44,7 @@ final class OrderFunding {
     /** Passes a new close of an exempt member, and returns its lot margin. In a hedge, the shard retains what it releases beyond its loss. */
     long exemptClose(Request request, AccountState account, long uncoveredLoss) {
         request.isUnfunded = account.hasConfirmedLots;
-        request.isBisected = account.hasConfirmedLots && account.bisectedOrderKey == 0;
+
         return account.hasConfirmedLots ? Math.min(0, uncoveredLoss) : 0;
     }
 
@@ -47,7 +58,7 @@ final class OrderFunding {
                 : outcome;
     }
 
-    /** Funds a new close that freezes {@code lotMargin} for each lot. A negative one bisects it, and requires a {@code denial}. */
+    /** Funds a new close that freezes {@code lotMargin} for each lot. The shard retains a negative one. */
     Reason fundNewClose(Request request, AccountState account, long lotMargin, Reason denial) {
         int lots = (int) request.quantity;
         long cents = MarginMath.multiplySaturated(lots, Math.max(0, lotMargin));
@@ -63,8 +74,7 @@ final class OrderFunding {
             long lotMargin,
             long cents,
             Reason denial) {
-        boolean retainsLess =
-                account.bisectedOrderKey == close.key && close.lotMargin < 0 && lotMargin > close.lotMargin;
+        boolean retainsLess = account.isRetained(close) && lotMargin > close.lotMargin;
         if (isExempt(account) || (extraLots == 0 && !retainsLess)) {
             request.isUnfunded = isExempt(account) && account.hasConfirmedLots;
             return acquireFunds(request, account, close.contract, close.isBuy, /* lots= */ 0, cents, denial);
@@ -80,7 +90,10 @@ final class OrderFunding {
     /** Judges a bisected close as a step out of a spread, if {@code outcome} refuses its reserve. */
     Reason judgeStep(Request request, AccountState account, int contract, boolean isBuy, int lots, Reason outcome) {
         SpreadExits exits = reserves.getExits();
-        if (outcome == Reason.NONE || outcome == Request.PARKED || !exits.canTakeStep(account)) {
+        if (outcome == Reason.NONE
+                || outcome == Request.PARKED
+                || !exits.canTakeStep(account)
+                || mayHaveHiddenHedge(account, isBuy)) {
             return outcome;
         }
         credit.abandonClaim(request, account);
@@ -109,7 +122,7 @@ final class OrderFunding {
         return nowNs < request.permitDeadlineNs ? Request.PARKED : denial;
     }
 
-    /** After a {@code denial}, it bisects the account's bisected order, or else this one. A close with retained margin takes over that role. */
+    /** After a {@code denial} it bisects the leg of this order. Another leg keeps that role unless this order is a retained close. */
     private Reason fundLots(
             Request request,
             AccountState account,
@@ -118,32 +131,52 @@ final class OrderFunding {
             long lotMargin,
             long cents,
             Reason denial) {
-        int contract = replaced == null ? request.contract : replaced.contract;
-        boolean isBuy = replaced == null ? request.isBuy : replaced.isBuy;
-        boolean isOpening = request.isOpening;
-        boolean isLong = isBuy == isOpening;
-        Order bisected = reserves.getBisectedOrder(account);
-        boolean isBisectedClose = replaced != null && replaced == bisected && !isOpening;
-        request.isBisected = false;
+        further.setRequest(request, replaced, lots, lotMargin);
         // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
         long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
-        if (!account.hasConfirmedLots || (denial == Reason.NONE && !isBisectedClose)) {
-            request.addedReserve = reserves.computeIncrease(account, contract, isLong, isOpening, lots, otherCents);
+        request.isBisected = denial != Reason.NONE
+                && account.hasConfirmedLots
+                && (lotMargin < 0 || account.bisectedOrderKey == ReserveNeeds.NO_LEG);
+        if (denial == Reason.NONE || !account.hasConfirmedLots) {
+            request.addedReserve = reserves.computeIncrease(account, further, otherCents);
             request.bisectedNeed = account.getUsableReserve() + request.addedReserve;
         } else {
-            if (lotMargin < 0 || (bisected == null && isOpening)) {
-                request.isBisected = true;
-                bisected = replaced;
-            }
-            request.bisectedNeed = bisected == null && !request.isBisected
-                    ? reserves.computeRangeNeed(account, contract, isLong, isOpening, lots)
-                    : reserves.computeBisectedNeed(
-                            account, contract, isLong, isOpening, lots, lotMargin, replaced, bisected);
-            request.addedReserve =
-                    reserves.toIncrease(account, contract, isLong, isOpening, lots, request.bisectedNeed, otherCents);
+            long bisectedKey = request.isBisected ? ReserveNeeds.FURTHER_LEG : account.bisectedOrderKey;
+            request.bisectedNeed = reserves.computeNeed(account, further, bisectedKey);
+            request.addedReserve = reserves.toIncrease(account, further, request.bisectedNeed, otherCents);
+        }
+        boolean isBuy = further.isLong == further.isOpening;
+        if (!further.isOpening
+                && request.addedReserve == 0
+                && !credit.hasIdleFunds(account, 1)
+                && mayHaveHiddenHedge(account, isBuy)) {
+            request.addedReserve = 1;
         }
         return acquireFunds(
-                request, account, contract, isBuy, isOpening ? lots : 0, cents + request.addedReserve, denial);
+                request,
+                account,
+                further.contract,
+                isBuy,
+                further.isOpening ? lots : 0,
+                cents + request.addedReserve,
+                denial);
+    }
+
+    /**
+     * Returns whether an engine whose reports are missing may have opened the other side of a position that a close on the side {@code
+     * isBuy} reduces. The shard then collects the gross margin at the current marks, and a cent from it proves that the member has that.
+     */
+    private boolean mayHaveHiddenHedge(AccountState account, boolean isBuy) {
+        PositionStore opening = positions.getOpeningLots();
+        for (int entry = 0; entry < opening.getEntryCount(account.index); entry++) {
+            long lots = isBuy
+                    ? opening.getEntryLongLots(account.index, entry)
+                    : opening.getEntryShortLots(account.index, entry);
+            if (lots > 0 && !engines.isResponsive(opening.getEntryContract(account.index, entry))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A {@code denial} holds only for the amount that was refused, and for larger ones. {@code lots} count toward the position limits. */

@@ -96,6 +96,8 @@ final class OrderLifecycle {
         if (refusal == Reason.NONE) {
             if (order.isOpening) {
                 positions.addOpeningLots(order, order.quantity);
+            } else if (lotMargin < 0) {
+                reserves.addRetainedClose(account, order);
             }
             addReserve(request, account, order, order.quantity);
         }

@@ -101,7 +101,9 @@ final class ReserveClaims {
     }
 
     private void cancelUnfundedOrders(AccountState account, ClaimResult failure) {
-        if (reserves.awaitsFunding(account)) {
+        if (reserves.tryBisectRetainedClose(account)) {
+            claimDeficit(account, /* followsEarlierRequest= */ false);
+        } else if (reserves.awaitsFunding(account)) {
             cancels.cancelExcess(
                     account,
                     account.getReserve() + account.carriedDeficit,

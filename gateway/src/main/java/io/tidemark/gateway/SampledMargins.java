@@ -69,6 +69,10 @@ final class SampledMargins {
         return ranges;
     }
 
+    long getMaxLotMargin(int contract) {
+        return ranges.getMaxMargin(contract);
+    }
+
     LinearBounds getLinearBounds() {
         return linearBounds;
     }

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import org.agrona.collections.Int2IntCounterMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which closes may raise the requirement without funds: a small step out of a spread, and any close of a member that
@@ -126,16 +125,10 @@ final class SpreadExits {
         return StepResult.ADDED;
     }
 
-    /** Returns whether the live closes may stay although the account's reserve lacks funds. {@code bisected} is its bisected order. */
-    boolean allowsDeficit(AccountState account, @Nullable Order bisected) {
+    /** Returns whether the live closes may stay although they need {@code deficit} beyond the account's reserve. */
+    boolean allowsDeficit(AccountState account, long deficit) {
         if (isExempt(account.member) || !account.isExitingSpread) {
             return isExempt(account.member);
-        }
-        long deficit = account.unfundedReserve;
-        if (bisected != null && bisected.lotMargin < 0) {
-            // A step is measured by the requirement, so it counts all released margin, which a higher mark has raised.
-            long lotCents = Math.max(0, contracts.getPortfolio().getLotMargin(bisected.contract) + bisected.lotMargin);
-            deficit = Math.max(0, deficit - MarginMath.multiplySaturated(bisected.heldLots, lotCents));
         }
         Exit exit = getOrCreateExit(account);
         return isWithinStep(account, exit, deficit, Math.max(exit.singleLotCents, computeLiveStepCents(account, exit)));

@@ -145,7 +145,7 @@ class StepTest extends GatewayFixture {
         }
         runEngine();
 
-        sendFromShard(new ReduceFrozenEncoder(), target -> target.member(MEMBER).maxFrozen(50_00));
+        sendFromShard(new ReduceFrozenEncoder(), target -> target.member(MEMBER).maxFrozen(25_00));
         runSteps();
 
         expectCancels(Reason.SHORTFALL, 103, 110);

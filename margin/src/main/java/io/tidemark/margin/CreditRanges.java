@@ -9,7 +9,7 @@ import java.util.Arrays;
 /**
  * Bounds the <em>hedge credit</em>, which is the gross margin less the requirement, that any fills of an account's orders can remove.
  * It evaluates the requirement on ranges of lots, and holds at all margins within {@link MarginRanges}. A computation is {@link
- * #loadPositions}, any number of {@link #addOrders} and {@link #addOrder}, and a {@code compute} method.
+ * #loadPositions}, optionally {@link #selectLeg}, any calls of the {@code add} methods, and one {@link #computeReserve}.
  *
  * <p>It takes time linear in the portfolio, and allocates nothing. Amounts are cents, and exceed {@link Money#MAX_CENTS} on
  * overflow. Not thread-safe.
@@ -47,6 +47,14 @@ public final class CreditRanges {
     /** The margins and calendar charges of all held and opening lots. No sum overflows unless this exceeds {@link Money#MAX_CENTS}. */
     private long totalCents;
 
+    // The selected leg, its ordered lots, the least that their fills retain, and what its product counts for that.
+    private int legContract;
+    private boolean isLegLong;
+    private boolean isLegOpening;
+    private long legLots;
+    private long legRetention;
+    private long legSideRetention;
+
     private long maxCredit;
     private long maxSpreadCredit;
 
@@ -82,6 +90,10 @@ public final class CreditRanges {
         while (productCount > 0) {
             indexes[products[--productCount]] = ABSENT;
         }
+        legContract = ABSENT;
+        legLots = 0;
+        legRetention = 0;
+        legSideRetention = 0;
         linkedCount = 0;
         spreadCount = 0;
         totalCents = 0;
@@ -116,6 +128,13 @@ public final class CreditRanges {
         return maxSpreadCredit;
     }
 
+    /** Makes {@link #computeReserve} bisect the filled quantity of the orders that open or close the side {@code isLong} of {@code contract}. */
+    public void selectLeg(int contract, boolean isLong, boolean isOpening) {
+        legContract = contract;
+        isLegLong = isLong;
+        isLegOpening = isOpening;
+    }
+
     /** Adds an order for each side of the account's entries in {@code orderedLots}. */
     public void addOrders(PositionStore orderedLots, boolean isOpening) {
         for (int entry = 0; entry < orderedLots.getEntryCount(account); entry++) {
@@ -130,28 +149,45 @@ public final class CreditRanges {
         if (lots > 0 && !margins.referenceData.isExpired(contract)) {
             addToTotal(contract, isOpening ? lots : 0);
             addFills(contract, isLong, isOpening, 0, lots, /* sign= */ 1);
+            legLots += isSelected(contract, isLong, isOpening) ? lots : 0;
         }
-    }
-
-    /** Returns the most credit that any fills of the orders can remove. */
-    public long computeReserve() {
-        return hasOverflow() || maxCredit == 0 ? maxCredit : Math.max(0, Math.min(maxCredit, computeLoss()));
     }
 
     /**
-     * Like {@link #computeReserve}, but splits the filled quantity of one of the added orders, always in the part with the largest
-     * reserve. Each of its filled lots lowers the reserve by {@code retainedLotMargin}, up to its margin.
+     * Lowers the reserve by what the shard retains from the fills of an added close: {@code lotRetention} for each of its {@code lots},
+     * unless it trades at most {@code lowLots}, with at least {@code lowLotRetention} each. No lot counts more than it releases.
      */
-    public long computeBisectedReserve(
-            int contract, boolean isLong, boolean isOpening, long lots, long retainedLotMargin) {
-        long reserve = computeReserve();
-        if (reserve == 0 || lots == 0 || hasOverflow() || margins.referenceData.isExpired(contract)) {
-            return reserve;
+    public void addRetention(
+            int contract, boolean isLong, long lots, long lotRetention, long lowLots, long lowLotRetention) {
+        if (hasOverflow() || margins.referenceData.isExpired(contract)) {
+            return;
         }
-        long lotCredit = Math.min(retainedLotMargin, margins.minMargins[contract]);
-        addFills(contract, isLong, isOpening, 0, lots, /* sign= */ -1);
+        long high = Math.min(lotRetention, margins.minMargins[contract]);
+        long low = Math.min(lowLotRetention, high);
+        // A lot that does not fill removes no credit within the product.
+        long sideRetention = Math.min(lots * high, lowLots * low + (lots - lowLots) * 2 * margins.maxMargins[contract]);
+        getOrAddProduct(contract).addRetainedMargin(isLong, sideRetention);
+        if (isSelected(contract, isLong, /* isOpening= */ false)) {
+            legSideRetention += sideRetention;
+            legRetention += lots * high - lowLots * (high - low);
+        }
+    }
+
+    /** Returns the most that any fills of the orders can remove from the credit, less what the shard retains from them. */
+    public long computeReserve() {
+        if (hasOverflow() || maxCredit == 0) {
+            return maxCredit;
+        }
+        long reserve = Math.min(maxCredit, computeLoss());
+        return Math.max(0, reserve > 0 && legLots > 0 ? Math.min(reserve, bisectLeg(reserve)) : reserve);
+    }
+
+    /** Splits the filled quantity of the selected leg, always in the part with the largest reserve. */
+    private long bisectLeg(long reserve) {
+        addFills(legContract, isLegLong, isLegOpening, 0, legLots, /* sign= */ -1);
+        getOrAddProduct(legContract).addRetainedMargin(isLegLong, -legSideRetention);
         minFills[0] = 0;
-        maxFills[0] = lots;
+        maxFills[0] = legLots;
         partReserves[0] = reserve;
         int worst = 0;
         for (int part = 1;
@@ -160,28 +196,41 @@ public final class CreditRanges {
             maxFills[part] = maxFills[worst];
             maxFills[worst] = (minFills[worst] + maxFills[worst]) / 2;
             minFills[part] = maxFills[worst] + 1;
-            evaluatePart(worst, contract, isLong, isOpening, lotCredit);
-            evaluatePart(part, contract, isLong, isOpening, lotCredit);
+            partReserves[worst] = evaluatePart(minFills[worst], maxFills[worst]);
+            partReserves[part] = evaluatePart(minFills[part], maxFills[part]);
             for (int other = 0; other <= part; other++) {
                 worst = partReserves[other] > partReserves[worst] ? other : worst;
             }
         }
-        addFills(contract, isLong, isOpening, 0, lots, /* sign= */ 1);
-        return Math.max(0, Math.min(reserve, partReserves[worst]));
+        return partReserves[worst];
     }
 
-    private void evaluatePart(int part, int contract, boolean isLong, boolean isOpening, long lotCredit) {
-        ProductChange change = getOrAddProduct(contract);
-        long weight = terms.weights[contract];
+    private long evaluatePart(long minLots, long maxLots) {
+        ProductChange change = getOrAddProduct(legContract);
+        long weight = terms.weights[legContract];
         long netUnits = weight
-                * (held.getLots(account, contract, /* longSide= */ true)
-                        - held.getLots(account, contract, /* longSide= */ false));
-        long filledNetUnits = netUnits + weight * (isLong == isOpening ? minFills[part] : -minFills[part]);
+                * (held.getLots(account, legContract, /* longSide= */ true)
+                        - held.getLots(account, legContract, /* longSide= */ false));
+        long filledNetUnits = netUnits + weight * (isLegLong == isLegOpening ? minLots : -minLots);
+        long certainRetention = computeMinRetention(minLots);
+        long furtherRetention = computeMinRetention(maxLots) - certainRetention;
         change.changeNetUnits(netUnits, filledNetUnits);
-        addFills(contract, isLong, isOpening, minFills[part], maxFills[part], /* sign= */ 1);
-        partReserves[part] = Math.min(maxCredit, computeLoss()) - minFills[part] * lotCredit;
-        addFills(contract, isLong, isOpening, minFills[part], maxFills[part], /* sign= */ -1);
+        change.addRetainedMargin(isLegLong, furtherRetention);
+        addFills(legContract, isLegLong, isLegOpening, minLots, maxLots, /* sign= */ 1);
+        long reserve = Math.min(maxCredit, computeLoss()) - certainRetention;
+        addFills(legContract, isLegLong, isLegOpening, minLots, maxLots, /* sign= */ -1);
+        change.addRetainedMargin(isLegLong, -furtherRetention);
         change.changeNetUnits(filledNetUnits, netUnits);
+        return reserve;
+    }
+
+    /** The lots of the selected leg that do not fill may be those that retain their whole margin. */
+    private long computeMinRetention(long filledLots) {
+        return Math.max(0, legRetention - (legLots - filledLots) * margins.minMargins[legContract]);
+    }
+
+    private boolean isSelected(int contract, boolean isLong, boolean isOpening) {
+        return contract == legContract && isLong == isLegLong && isOpening == isLegOpening;
     }
 
     private void addFills(int contract, boolean isLong, boolean isOpening, long minLots, long maxLots, int sign) {

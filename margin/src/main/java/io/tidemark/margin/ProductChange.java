@@ -38,7 +38,11 @@ final class ProductChange {
         long minUnits;
         long maxUnits;
 
+        /** What the shard retains if the side's closes all fill. */
+        long retainedMargin;
+
         void clearRanges() {
+            retainedMargin = 0;
             minMargin = 0;
             maxMargin = 0;
             minUnits = 0;
@@ -91,6 +95,10 @@ final class ProductChange {
         hasOrders = true;
     }
 
+    void addRetainedMargin(boolean isLong, long cents) {
+        (isLong ? longChange : shortChange).retainedMargin += cents;
+    }
+
     void resetRemainders() {
         remainder = getDelta();
         minRemainder = getMinDelta();
@@ -102,7 +110,7 @@ final class ProductChange {
         return 2 * Math.min(maxLongMargin, maxShortMargin) - calendarCharge * calendarUnits;
     }
 
-    /** Bounds the loss of the credit within the product. */
+    /** Bounds the loss of the credit within the product, less the retained margin. It is largest if all closes of only one side fill. */
     long computeLoss() {
         if (!hasOrders) {
             return 0;
@@ -110,9 +118,9 @@ final class ProductChange {
         long maxCalendarUnits = Math.min(
                 Math.min(longUnits + longChange.maxUnits, shortUnits + shortChange.maxUnits),
                 Math.min(getMaxDelta() + negativeUnits, positiveUnits - getMinDelta()));
-        long marginLoss =
-                Math.max(-Math.max(0, minScan) - longChange.minMargin, Math.min(0, maxScan) - shortChange.minMargin);
-        long loss = 2 * marginLoss + calendarCharge * (maxCalendarUnits - calendarUnits);
+        long longLoss = -2 * (Math.max(0, minScan) + longChange.minMargin) - longChange.retainedMargin;
+        long shortLoss = 2 * (Math.min(0, maxScan) - shortChange.minMargin) - shortChange.retainedMargin;
+        long loss = Math.max(longLoss, shortLoss) + calendarCharge * (maxCalendarUnits - calendarUnits);
         // A pair of units earns at least this, even if it pays the calendar charge.
         long pairCredit = 2 * minUnitMargin - calendarCharge;
         long minPairCount = Math.min(longUnits + longChange.minUnits, shortUnits + shortChange.minUnits);

@@ -17,7 +17,15 @@ class ReserveBoundsPropertyTest {
     /** By the number of orders, which bounds the number of combinations of fills. */
     private static final int[] MAX_ORDER_LOTS = {0, 200, 20, 7, 4, 2};
 
-    private record LiveOrder(int contract, boolean isLong, boolean isOpening, int lots) {}
+    /** The order has a second version of {@code lowLots}, whose fills retain only {@code lowLotRetention}. */
+    private record LiveOrder(
+            int contract,
+            boolean isLong,
+            boolean isOpening,
+            int lots,
+            long lotRetention,
+            int lowLots,
+            long lowLotRetention) {}
 
     private static final class Trial {
         final SplittableRandom random;
@@ -62,8 +70,6 @@ class ReserveBoundsPropertyTest {
                 drawOrder(MAX_ORDER_LOTS[orderCount]);
             }
             ranges.loadPositions(held, ACCOUNT);
-            ranges.addOrders(closing, /* isOpening= */ false);
-            ranges.addOrders(opening, /* isOpening= */ true);
         }
 
         long computeLinearReserve() {
@@ -71,24 +77,37 @@ class ReserveBoundsPropertyTest {
             return sum == 0 ? 0 : sum + linear.computeSlack(held, ACCOUNT, ranges.getMaxSpreadCredit());
         }
 
-        /** Bisects the first order. */
-        long computeBisectedReserve(long retainedLotMargin) {
-            LiveOrder order = orders.get(0);
-            return ranges.computeBisectedReserve(
-                    order.contract(), order.isLong(), order.isOpening(), order.lots(), retainedLotMargin);
+        /** Bisects the leg of the first order if {@code isBisected}. */
+        long computeRangeReserve(boolean countsRetention, boolean isBisected) {
+            ranges.loadPositions(held, ACCOUNT);
+            if (isBisected) {
+                ranges.selectLeg(
+                        orders.get(0).contract(),
+                        orders.get(0).isLong(),
+                        orders.get(0).isOpening());
+            }
+            ranges.addOrders(closing, /* isOpening= */ false);
+            ranges.addOrders(opening, /* isOpening= */ true);
+            for (LiveOrder order : orders) {
+                if (countsRetention && !order.isOpening()) {
+                    ranges.addRetention(
+                            order.contract(),
+                            order.isLong(),
+                            order.lots(),
+                            order.lotRetention(),
+                            order.lowLots(),
+                            order.lowLotRetention());
+                }
+            }
+            return ranges.computeReserve();
         }
 
-        long getRetainedLotMargin() {
-            LiveOrder order = orders.get(0);
-            return order.isOpening() ? 0 : portfolio.getLotMargin(order.contract());
+        /** Returns the largest loss of credit at the current marks. */
+        long computeExactReserve(boolean countsRetention) {
+            return portfolio.computeOffsetMargin(held, ACCOUNT) - findLeastCredit(0, countsRetention);
         }
 
-        /** Returns the largest loss of credit at the current marks, less {@code retainedLotMargin} for each filled lot of the first order. */
-        long computeExactReserve(long retainedLotMargin) {
-            return portfolio.computeOffsetMargin(held, ACCOUNT) - findLeastCredit(0, retainedLotMargin);
-        }
-
-        private long findLeastCredit(int index, long retainedLotMargin) {
+        private long findLeastCredit(int index, boolean countsRetention) {
             if (index == orders.size()) {
                 return portfolio.computeOffsetMargin(held, ACCOUNT);
             }
@@ -96,21 +115,33 @@ class ReserveBoundsPropertyTest {
             long least = Long.MAX_VALUE;
             for (int lots = 0; lots <= order.lots(); lots++) {
                 int change = order.isOpening() ? lots : -lots;
+                long lotRetention = Math.min(
+                        lots <= order.lowLots() ? order.lowLotRetention() : order.lotRetention(),
+                        countsRetention ? portfolio.getLotMargin(order.contract()) : 0);
                 held.addLots(ACCOUNT, order.contract(), order.isLong(), change);
-                least = Math.min(least, findLeastCredit(index + 1, 0) + lots * retainedLotMargin);
+                least = Math.min(least, findLeastCredit(index + 1, countsRetention) + lots * lotRetention);
                 held.addLots(ACCOUNT, order.contract(), order.isLong(), -change);
             }
             return least;
         }
 
         private void drawOrder(int maxLots) {
-            int contract = random.nextInt(data.getContractCount());
+            int contract = orders.isEmpty() || random.nextBoolean()
+                    ? random.nextInt(data.getContractCount())
+                    : orders.get(0).contract();
             boolean isLong = random.nextBoolean();
             boolean isOpening = random.nextBoolean();
             long freeLots = held.getLots(ACCOUNT, contract, isLong) - closing.getLots(ACCOUNT, contract, isLong);
             int lots = (int) Math.min(random.nextInt(1, maxLots + 1), isOpening ? maxLots : freeLots);
             if (lots > 0) {
-                orders.add(new LiveOrder(contract, isLong, isOpening, lots));
+                // A single order retains its whole margin.
+                boolean isPlain = maxLots == MAX_ORDER_LOTS[1];
+                long lotRetention = isOpening
+                        ? 0
+                        : portfolio.getLotMargin(contract) * (isPlain ? 100 : drawElement(0, 40, 100, 100, 120)) / 100;
+                int lowLots = isPlain || random.nextBoolean() ? 0 : random.nextInt(lots + 1);
+                orders.add(new LiveOrder(
+                        contract, isLong, isOpening, lots, lotRetention, lowLots, lotRetention / drawElement(2, 100)));
                 (isOpening ? opening : closing).addLots(ACCOUNT, contract, isLong, lots);
             }
         }
@@ -164,7 +195,7 @@ class ReserveBoundsPropertyTest {
     void eachReserveCoversAllFills() {
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {
             var trial = new Trial(seed, 1 + seed % 5, /* maxStaleCount= */ 0);
-            assertReservesCover(trial, trial.getRetainedLotMargin(), seed);
+            assertReservesCover(trial, seed);
         }
     }
 
@@ -172,7 +203,7 @@ class ReserveBoundsPropertyTest {
     void eachReserveCoversAllFillsAtAllMarksOfStaleContracts() {
         for (int seed = 0; seed < TRIAL_COUNT / 3; seed++) {
             var trial = new Trial(seed, 1 + seed % 5, 1 + seed % 4);
-            long retainedLotMargin = trial.getRetainedLotMargin();
+
             int staleCount = trial.staleContracts.size();
             // All corners, and as many random points.
             for (int point = 0; point < 2 << staleCount; point++) {
@@ -184,7 +215,7 @@ class ReserveBoundsPropertyTest {
                 assertThat(trial.ranges.getMaxCredit())
                         .as("seed %d", seed)
                         .isGreaterThanOrEqualTo(trial.portfolio.computeOffsetMargin(trial.held, ACCOUNT));
-                assertReservesCover(trial, retainedLotMargin, seed);
+                assertReservesCover(trial, seed);
             }
         }
     }
@@ -194,26 +225,25 @@ class ReserveBoundsPropertyTest {
         int inexactCount = 0;
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {
             var trial = new Trial(seed, /* orderCount= */ 1, /* maxStaleCount= */ 0);
-            long retainedLotMargin = trial.getRetainedLotMargin();
+
             boolean isExact =
-                    trial.computeBisectedReserve(retainedLotMargin) == trial.computeExactReserve(retainedLotMargin);
+                    trial.computeRangeReserve(true, true) == trial.computeExactReserve(/* countsRetention= */ true);
             inexactCount += isExact ? 0 : 1;
         }
 
         assertThat(inexactCount).isLessThan(TRIAL_COUNT * 3 / 100);
     }
 
-    private static void assertReservesCover(Trial trial, long retainedLotMargin, int seed) {
-        long exactReserve = trial.computeExactReserve(/* retainedLotMargin= */ 0);
-        assertThat(trial.computeLinearReserve()).as("linear, seed %d", seed).isGreaterThanOrEqualTo(exactReserve);
-        long rangeReserve = trial.ranges.computeReserve();
-        assertThat(rangeReserve).as("range, seed %d", seed).isBetween(exactReserve, trial.ranges.getMaxCredit());
-        long releasedLotMargin = Math.min(retainedLotMargin, trial.getRetainedLotMargin());
-        assertThat(trial.computeBisectedReserve(retainedLotMargin))
+    private static void assertReservesCover(Trial trial, int seed) {
+        long lostCredit = trial.computeExactReserve(/* countsRetention= */ false);
+        long exactReserve = trial.computeExactReserve(/* countsRetention= */ true);
+        assertThat(trial.computeLinearReserve()).as("linear, seed %d", seed).isGreaterThanOrEqualTo(lostCredit);
+        long rangeReserve = trial.computeRangeReserve(/* countsRetention= */ false, /* isBisected= */ false);
+        assertThat(rangeReserve).as("range, seed %d", seed).isBetween(lostCredit, trial.ranges.getMaxCredit());
+        long retainedReserve = trial.computeRangeReserve(/* countsRetention= */ true, /* isBisected= */ false);
+        assertThat(retainedReserve).as("retained, seed %d", seed).isBetween(exactReserve, rangeReserve);
+        assertThat(trial.computeRangeReserve(/* countsRetention= */ true, /* isBisected= */ true))
                 .as("bisected, seed %d", seed)
-                .isBetween(trial.computeExactReserve(releasedLotMargin), rangeReserve);
-        assertThat(trial.ranges.computeReserve())
-                .as("range after a bisection, seed %d", seed)
-                .isEqualTo(rangeReserve);
+                .isBetween(exactReserve, retainedReserve);
     }
 }

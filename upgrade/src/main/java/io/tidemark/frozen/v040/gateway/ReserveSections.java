@@ -138,6 +138,7 @@ final class ReserveSections {
             Snapshots.writeLongs(output, /* marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[4]);
             Snapshots.writeLongs(
                     output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);
+            output.writeInt(/* retainedKeyCount */ 0);
             output.writeInt(/* fencedOrderCount */ 0);
             output.write(/* isLarge, isLinear, isDeficitDue, hasUnconfirmedLots, followsEarlierRequest */ new byte[5]);
         }
@@ -150,7 +151,8 @@ final class ReserveSections {
             output.writeInt(/* keyCount */ 0);
             new PositionStore().writeTo(output);
             new PositionStore().writeTo(output);
-            Snapshots.writeLongs(output, /* keptBisectedKey */ 0, getField(review, "maxCents", Long.class));
+            output.writeInt(/* keptRetainedCount */ 0);
+            output.writeLong(getField(review, "maxCents", Long.class));
             output.writeShort(getField(review, "reason", Reason.class).value());
             output.writeBoolean(/* isRepeatDue */ true);
         });
