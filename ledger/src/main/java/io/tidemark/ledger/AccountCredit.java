@@ -31,6 +31,8 @@ final class AccountCredit {
 
     // Caches, which are not in snapshots.
     boolean isListedAsUnconfirmed;
+    long confirmedCredit;
+    long confirmedCreditVersion = NO_VERSION;
     long creditChange;
     long creditChangeVersion = NO_VERSION;
 

@@ -180,10 +180,11 @@ final class Confirmations {
 
     /** Runs {@code change} of the account's confirmed positions, and follows it in the member's figures. */
     private void changePositions(LedgerMember member, AccountCredit credit, Runnable change) {
-        corrector.addConfirmedCredit(member, credit.account, /* sign= */ -1);
+        corrector.addConfirmedCredit(member, credit, /* sign= */ -1);
         change.run();
+        credit.confirmedCreditVersion = AccountCredit.NO_VERSION;
         credit.hasExpiredLots = hasExpiredLots(credit.account);
-        corrector.addConfirmedCredit(member, credit.account, /* sign= */ 1);
+        corrector.addConfirmedCredit(member, credit, /* sign= */ 1);
         credits.onPositionsChanged(member, credit.account);
         termsCredits.onPositionsChanged(credit);
         members.markChanged(member);

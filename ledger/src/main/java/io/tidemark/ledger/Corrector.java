@@ -188,10 +188,10 @@ final class Corrector {
     }
 
     /** Takes {@code sign} times the credit of the account's confirmed positions off the member's margin. */
-    void addConfirmedCredit(LedgerMember member, int account, int sign) {
-        member.margin.addProduct(-sign, members.getHedgeCredits().computeConfirmedCredit(member.valuation, account));
+    void addConfirmedCredit(LedgerMember member, AccountCredit credit, int sign) {
+        member.margin.addProduct(-sign, members.getHedgeCredits().getConfirmedCredit(member, credit));
         if (revaluation != null && revaluation.member == member) {
-            revaluation.addConfirmedCredit(account, sign);
+            revaluation.addConfirmedCredit(credit.account, sign);
         }
     }
 

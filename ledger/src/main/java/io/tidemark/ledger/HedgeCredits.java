@@ -82,6 +82,15 @@ final class HedgeCredits {
                 : valuation.computeHedgeCredit(confirmedPositions, account);
     }
 
+    /** Like {@link #computeConfirmedCredit} at the member's valuation, from a cache. */
+    long getConfirmedCredit(LedgerMember member, AccountCredit credit) {
+        if (credit.confirmedCreditVersion != member.valuation.version) {
+            credit.confirmedCreditVersion = member.valuation.version;
+            credit.confirmedCredit = computeConfirmedCredit(member.valuation, credit.account);
+        }
+        return credit.confirmedCredit;
+    }
+
     /** Adds {@code sign} times the account's margin at {@code valuation} to {@code sum}. */
     void addMargin(Valuation valuation, int account, int sign, WideSum sum) {
         PositionStore positions = reportedPositions.get();
@@ -101,7 +110,7 @@ final class HedgeCredits {
         long cents = 0;
         for (AccountCredit credit : listUnconfirmedAccounts(member)) {
             if (filter.test(credit)) {
-                cents = WideSum.clampResult(cents + computeUnconfirmedCredit(member.valuation, credit));
+                cents = WideSum.clampResult(cents + computeUnconfirmedCredit(member, credit));
             }
         }
         return cents;
@@ -118,8 +127,8 @@ final class HedgeCredits {
             margin.addProduct(
                     -1,
                     hasCountedReserve.test(credit)
-                            ? computeUnconfirmedCredit(member.valuation, credit)
-                            : computeCreditChange(member.valuation, credit));
+                            ? computeUnconfirmedCredit(member, credit)
+                            : computeCreditChange(member, credit));
         }
         return margin.divideRoundingDown(1);
     }
@@ -161,9 +170,9 @@ final class HedgeCredits {
         }
     }
 
-    private long computeUnconfirmedCredit(Valuation valuation, AccountCredit credit) {
+    private long computeUnconfirmedCredit(LedgerMember member, AccountCredit credit) {
         long retainedMargin = Math.max(0, Math.min(credit.retainedMargin, credit.withheldCredit));
-        return Math.max(0, WideSum.clampResult(computeCreditChange(valuation, credit)) + retainedMargin);
+        return Math.max(0, WideSum.clampResult(computeCreditChange(member, credit)) + retainedMargin);
     }
 
     private boolean hasExpiredLots(int account) {
@@ -172,11 +181,11 @@ final class HedgeCredits {
     }
 
     /** Returns the hedge credit of the reported positions less that of the confirmed ones. */
-    private long computeCreditChange(Valuation valuation, AccountCredit credit) {
-        if (credit.creditChangeVersion != valuation.version) {
-            credit.creditChangeVersion = valuation.version;
-            credit.creditChange = valuation.computeHedgeCredit(reportedPositions.get(), credit.account)
-                    - computeConfirmedCredit(valuation, credit.account);
+    private long computeCreditChange(LedgerMember member, AccountCredit credit) {
+        if (credit.creditChangeVersion != member.valuation.version) {
+            credit.creditChangeVersion = member.valuation.version;
+            credit.creditChange = member.valuation.computeHedgeCredit(reportedPositions.get(), credit.account)
+                    - getConfirmedCredit(member, credit);
         }
         return credit.creditChange;
     }
