@@ -135,7 +135,7 @@
     <field name="shortLots" id="2" type="int64"/>
     <field name="withheldChange" id="3" type="int64" description="If complete, the change of the account's withheld credit"/>
     <field name="spentReserve" id="4" type="int64" description="If complete, the part of the close reserve that leaves the loan"/>
-    <field name="carriedDeficit" id="5" type="int64" description="If complete, what the reserve lacks for the orders of release 0.4.0 or earlier"/>
+    <field name="carriedDeficit" id="5" type="int64" description="If complete, what the reserve lacks for the orders from before a fence or an upgrade"/>
     <field name="account" id="6" type="int32"/>
     <field name="contract" id="7" type="int32" description="-1 if no lots change"/>
     <field name="epoch" id="8" type="int32"/>

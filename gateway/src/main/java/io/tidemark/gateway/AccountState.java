@@ -65,7 +65,7 @@ final class AccountState {
     /** What the need exceeded the reserve by at the latest resize. */
     long unfundedReserve;
 
-    /** The part of {@link #unfundedReserve} that the orders of release 0.4.0 or earlier may keep. */
+    /** The part of {@link #unfundedReserve} that orders from before a fence or an upgrade may keep. The shard withholds it from grants. */
     long carriedDeficit;
 
     /** Whether the rest of it is a lack of funds. Otherwise an earlier bound proves that the reserve suffices. */
@@ -82,7 +82,7 @@ final class AccountState {
     @Nullable
     LongArrayList retainedKeys;
 
-    /** The live orders of a fenced epoch, if they can change a hedge. The account takes no order until they have ended. */
+    /** The live orders of a fenced epoch, if they can change a hedge.  */
     int fencedOrderCount;
 
     // Owned by ReserveClaims: the amount of the pending claim or 0, and when it times out.

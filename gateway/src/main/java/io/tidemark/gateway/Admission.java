@@ -200,9 +200,7 @@ final class Admission {
             return Reason.OVERLOADED;
         }
         Reason epochOutcome = credit.checkEpoch(request, account);
-        if (epochOutcome == Reason.NONE && (request.isOpening || !funding.isExempt(account))) {
-            epochOutcome = credit.checkFencedOrders(request, account);
-        }
+
         if (epochOutcome != Reason.NONE) {
             return epochOutcome;
         }
@@ -250,7 +248,7 @@ final class Admission {
         if (outcome == Reason.NONE) {
             if (lotMargin < uncoveredLoss) {
                 long tolerance =
-                        contracts.computeLoss(request.contract, request.isBuy, price) - uncoveredLoss + lotMargin;
+                        OffMarketLoss.computeClosingTolerance(releasedMargin, /* isMarginRetained= */ lotMargin < 0);
                 price = contracts.computeProtectionPrice(request.contract, request.isBuy, price, tolerance);
             }
             lifecycle.startOrder(request, account, price, lotMargin, lots, Reason.NONE);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several steps.
  *
  * <p>No cancel reaches an engine whose marks are stale, and the deficit may end with its return. So the orders there come first and stay,
- * unless a shortfall or an operator's change needs their end.
+ * unless a shortfall or an operator's change needs their end. So do those of a fenced epoch, which the engines cancel.
  */
 final class CloseCancels {
     /** Each visit takes time linear in the portfolio. */
@@ -148,7 +148,7 @@ final class CloseCancels {
         review.keptOpeningLots = new PositionStore();
         review.keptRetainedKeys.clear();
         orders.streamOrders(review.account)
-                .filter(order -> order.isCountedByReserve() && order.epoch == holder.getEpoch())
+                .filter(Order::isCountedByReserve)
                 .sorted(Comparator.comparing((Order order) -> canCancel(review, order))
                         .thenComparingLong(order -> order.key))
                 .forEach(order -> review.keys.add(order.key));
@@ -174,9 +174,10 @@ final class CloseCancels {
     }
 
     private boolean canCancel(Review review, Order order) {
-        return review.reason == Reason.SHORTFALL
-                || review.account.awaitingChangeCount > 0
-                || engines.isResponsive(order.contract);
+        return order.epoch == holder.getEpoch()
+                && (review.reason == Reason.SHORTFALL
+                        || review.account.awaitingChangeCount > 0
+                        || engines.isResponsive(order.contract));
     }
 
     private long computeKeptNeed(Review review) {

@@ -221,20 +221,16 @@ final class CloseReserves {
         }
     }
 
-    /** Precedes the removal of {@code order}, which holds nothing. Returns whether the account takes orders again after a fence. */
-    boolean onOrderEnded(AccountState account, Order order) {
+    /** Precedes the removal of {@code order}, which holds nothing.  */
+    void onOrderEnded(AccountState account, Order order) {
         account.bisectedOrderKey = account.bisectedOrderKey == order.key ? 0 : account.bisectedOrderKey;
         if (account.retainedKeys != null) {
             account.retainedKeys.removeLong(order.key);
         }
-        if (account.fencedOrderCount == 0 || order.epoch == holder.getEpoch() || --account.fencedOrderCount > 0) {
-            return false;
-        }
-        confirmPositions(account);
-        return true;
+        account.fencedOrderCount -= account.fencedOrderCount > 0 && order.epoch != holder.getEpoch() ? 1 : 0;
     }
 
-    /** Confirms the account's positions at once, unless it awaits fenced orders. */
+    /** Confirms the account's positions at once. */
     void confirmPositions(AccountState account) {
         account.hasUnconfirmedLots = true;
         resizeReserve(account, Resize.ORDINARY);
@@ -312,7 +308,7 @@ final class CloseReserves {
         account.retainedKeys = null;
     }
 
-    /** Confirms the first positions after an upgrade. What the orders lack only by today's rule is a carried deficit. */
+    /** Confirms the first positions after a fence or an upgrade. What the orders lack beyond their earlier deficit is a carried one. */
     void adoptReserve(AccountState account) {
         account.hasUnconfirmedLots = true;
         account.carriedDeficit = UNKNOWN_CARRIED_DEFICIT;
@@ -389,9 +385,7 @@ final class CloseReserves {
      * @param previousCredit the credit that the shard grants so far, or {@code Long.MAX_VALUE} if that is the current one
      */
     private long resizeReserve(AccountState account, Resize kind, long previousCredit) {
-        if (account.fencedOrderCount > 0) {
-            return 0;
-        }
+
         boolean isDeficitDue =
                 kind == Resize.REVIEW || account.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
         confirmed.beginConfirmation(account, holder.getEpoch());

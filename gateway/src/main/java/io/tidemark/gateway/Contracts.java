@@ -93,10 +93,10 @@ final class Contracts {
         return portfolio;
     }
 
-    /** Returns what a lot that closes at {@code price} loses beyond its tolerance of a tenth and the margin that it releases. It may be negative. */
+    /** Returns {@link OffMarketLoss#computeUncoveredLoss} of a lot that closes at {@code price}. */
     long computeUncoveredLoss(int contract, boolean isBuy, long price) {
-        long lotMargin = portfolio.getLotMargin(contract);
-        return OffMarketLoss.computeClosingExcess(computeLoss(contract, isBuy, price), lotMargin) - lotMargin;
+        return OffMarketLoss.computeUncoveredLoss(
+                computeLoss(contract, isBuy, price), portfolio.getLotMargin(contract));
     }
 
     /** Returns the cents that a lot traded at {@code price} loses against the mark. */

@@ -107,11 +107,6 @@ final class CreditCheck {
                 : Reason.CREDIT_UNAVAILABLE;
     }
 
-    /** Returns {@code NONE} unless the account awaits the end of fenced orders, else {@link Request#PARKED} or the reason to reject. */
-    Reason checkFencedOrders(Request request, AccountState account) {
-        return account.fencedOrderCount == 0 ? Reason.NONE : waitForLeases(request, account);
-    }
-
     /** Returns whether a request that failed with {@code outcome} may also exceed a limit, whose reason takes precedence. */
     boolean needsLimitVerdict(Reason outcome, AccountState account, Contract contract, boolean isLong, int lots) {
         return isFundsDenial(outcome)

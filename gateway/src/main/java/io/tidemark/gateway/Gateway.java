@@ -440,7 +440,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
             case MarkDecoder.TEMPLATE_ID -> {
                 contracts.onMark(sourceGroup, buffer, offset);
-                margins.onMarksChanged();
+                reserveReviews.onMarksChanged();
             }
 
             case AllocationDecoder.TEMPLATE_ID -> {
@@ -475,7 +475,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         massCancelConfirmations.sendProbes();
         reserves.resizeScheduledReserves();
         reserveReviews.runPassStep();
-        if (lifecycle.pollEndedWait()) {
+        if (lifecycle.pollDecidedConversion()) {
             parkedRequests.retryLeaseWaits();
         }
         parkedRequests.endEntry();

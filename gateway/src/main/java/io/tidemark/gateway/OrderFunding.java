@@ -163,10 +163,13 @@ final class OrderFunding {
     }
 
     /**
-     * Returns whether an engine whose reports are missing may have opened the other side of a position that a close on the side {@code
+     * Returns whether a fenced order may have changed a hedge, or an engine whose reports are missing may have opened the other side of a position that a close on the side {@code
      * isBuy} reduces. The shard then collects the gross margin at the current marks, and a cent from it proves that the member has that.
      */
     private boolean mayHaveHiddenHedge(AccountState account, boolean isBuy) {
+        if (account.fencedOrderCount > 0) {
+            return true;
+        }
         PositionStore opening = positions.getOpeningLots();
         for (int entry = 0; entry < opening.getEntryCount(account.index); entry++) {
             long lots = isBuy

@@ -28,8 +28,8 @@ final class OrderLifecycle {
     private final EventWriter events;
     private final Exposure exposure = new Exposure();
 
-    /** Whether a parked request may have stopped waiting. False between entries. */
-    private boolean hasEndedWait;
+    /** False between entries. */
+    private boolean hasDecidedConversion;
 
     OrderLifecycle(
             AccountStates accounts,
@@ -178,10 +178,10 @@ final class OrderLifecycle {
         engines.requestRemoval(order, reason);
     }
 
-    /** Returns whether the conversion of a close was decided or dropped, or the fenced orders of an account have ended, since the previous call. */
-    boolean pollEndedWait() {
-        boolean result = hasEndedWait;
-        hasEndedWait = false;
+    /** Returns whether the conversion of a close was confirmed, refused or dropped since the previous call. */
+    boolean pollDecidedConversion() {
+        boolean result = hasDecidedConversion;
+        hasDecidedConversion = false;
         return result;
     }
 
@@ -209,7 +209,7 @@ final class OrderLifecycle {
         Invariant.check(version.isAtEngine(), "an engine answers an amendment", order.key);
         addProvisional(order, account, -version.provisionalCents);
         if (version.isOpening && !order.isOpening) {
-            hasEndedWait = true;
+            hasDecidedConversion = true;
             resolveConditionalVersions(order, /* isConverted= */ report.reason() == Reason.NONE);
         }
         if (report.reason() == Reason.NONE) {
@@ -329,7 +329,7 @@ final class OrderLifecycle {
         // In order of arrival: the amendments precede the first cancel, and the late requests follow it.
         while (order.firstPending != null && order.firstPending.isAtEngine()) {
             addProvisional(order, account, -order.firstPending.provisionalCents);
-            hasEndedWait |= order.firstPending.isOpening && !order.isOpening;
+            hasDecidedConversion |= order.firstPending.isOpening && !order.isOpening;
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         if (order.cancelRequestId != 0) {
@@ -339,7 +339,7 @@ final class OrderLifecycle {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         exemptCloses.onOrderEnded(order, account);
-        hasEndedWait |= reserves.onOrderEnded(account, order);
+        reserves.onOrderEnded(account, order);
         orders.removeOrder(order, account);
     }
 

@@ -78,19 +78,14 @@ final class ReserveChanges {
         }
     }
 
-    /** Moves the holder to {@code epoch}. The last fills of the fenced orders may still be in a channel, and the shard may have them. */
+    /** Moves the holder to {@code epoch}.  The confirmations precede the epoch's first request, so its grants account for them. */
     void advanceEpoch(int epoch) {
         for (AccountState account : accounts.getAccounts()) {
             claims.abandonClaim(account);
             reserves.dropReserve(account);
-            account.fencedOrderCount = positions.canHoldBothSides(account) ? account.orderCount : 0;
         }
         holder.advanceEpoch(epoch);
-        for (AccountState account : accounts.getAccounts()) {
-            if (account.holdsBothSides()) {
-                reserves.confirmPositions(account);
-            }
-        }
+        accounts.getAccounts().forEach(this::adoptAccount);
     }
 
     /** Takes effect in the first entry after an upgrade. */
@@ -110,14 +105,7 @@ final class ReserveChanges {
         }
         for (AccountState account : accounts.getAccounts()) {
             claims.abandonClaim(account);
-            if (account.orderCount > 0 && positions.canHoldBothSides(account)) {
-                account.fencedOrderCount = (int) orders.streamOrders(account)
-                        .filter(order -> order.epoch != holder.getEpoch())
-                        .count();
-            }
-            if (account.holdsBothSides() || account.hasReserve()) {
-                reserves.adoptReserve(account);
-            }
+            adoptAccount(account);
         }
     }
 
@@ -134,6 +122,19 @@ final class ReserveChanges {
 
     void readSnapshot(DataInput input) throws IOException {
         isUpgradePending = input.readBoolean();
+    }
+
+    /** The shard may have more fills of earlier epochs, whose credit it must not grant until they are confirmed. */
+    private void adoptAccount(AccountState account) {
+        boolean canHaveHedge = positions.canHoldBothSides(account);
+        account.fencedOrderCount = canHaveHedge
+                ? (int) orders.streamOrders(account)
+                        .filter(order -> order.epoch != holder.getEpoch())
+                        .count()
+                : 0;
+        if (canHaveHedge || account.hasReserve()) {
+            reserves.adoptReserve(account);
+        }
     }
 
     private boolean hasExpiredLots(AccountState account, ReferenceData terms) {

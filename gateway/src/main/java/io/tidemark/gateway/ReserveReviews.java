@@ -20,8 +20,7 @@ import org.agrona.collections.MutableInteger;
  * the end of an exemption. An operator's change is complete only once each close that it left unfunded has its funds or has ended.
  */
 final class ReserveReviews {
-    /** With the interval of {@link SampledMargins}, a pass starts within 500 ms of a mark's arrival. */
-    private static final long PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(400);
+    private static final long PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** Marks are often stale only for one round trip, as after a failover. */
     private static final long STALE_PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -52,8 +51,7 @@ final class ReserveReviews {
     private long passTimeNs = StateMachine.NO_DEADLINE;
     private int nextAccountIndex = -1;
 
-    // Of the margins for which the latest pass was scheduled.
-    private long marginVersion;
+    /** Of the previous entry's margins. */
     private int staleCount;
 
     private long nowNs;
@@ -77,6 +75,11 @@ final class ReserveReviews {
 
     void beginEntry(long nowNs) {
         this.nowNs = nowNs;
+    }
+
+    void onMarksChanged() {
+        margins.onMarksChanged();
+        schedulePass(PASS_DELAY_NS);
     }
 
     /** Follows a part of an operator's change that can raise the need of {@code changedAccounts}. */
@@ -133,14 +136,14 @@ final class ReserveReviews {
 
     void runPassStep() {
         margins.sampleMarksIfDue();
-        if (marginVersion != margins.getVersion()) {
-            schedulePass(margins.getStaleCount() > staleCount ? STALE_PASS_DELAY_NS : PASS_DELAY_NS);
-            marginVersion = margins.getVersion();
+        if (staleCount != margins.getStaleCount()) {
             staleCount = margins.getStaleCount();
+            schedulePass(STALE_PASS_DELAY_NS);
         }
         if (nextAccountIndex < 0 && nowNs >= passTimeNs) {
             passTimeNs = StateMachine.NO_DEADLINE;
             nextAccountIndex = 0;
+            margins.sampleMarks();
         }
         List<AccountState> allAccounts = accounts.getAccounts();
         for (int resizeCount = 0; nextAccountIndex >= 0 && resizeCount < MAX_RESIZES_PER_ENTRY; ) {
@@ -182,13 +185,13 @@ final class ReserveReviews {
     }
 
     long getNextDeadlineNs() {
-        return nextAccountIndex < 0 ? Math.min(passTimeNs, margins.getNextDeadlineNs()) : 0;
+        return nextAccountIndex < 0 ? passTimeNs : 0;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(passTimeNs);
         output.writeInt(nextAccountIndex);
-        output.writeLong(marginVersion);
+
         output.writeInt(staleCount);
         writeAccounts(output, unfundedAccounts);
         Snapshots.writeEach(output, revokedMembers, output::writeInt);
@@ -204,7 +207,7 @@ final class ReserveReviews {
     void readSnapshot(DataInput input) throws IOException {
         passTimeNs = input.readLong();
         nextAccountIndex = input.readInt();
-        marginVersion = input.readLong();
+
         staleCount = input.readInt();
         unfundedAccounts = readAccounts(input);
         revokedMembers = readMembers(input);

@@ -6,7 +6,6 @@ import io.tidemark.margin.LinearBounds;
 import io.tidemark.margin.MarginRanges;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -151,10 +150,6 @@ final class SampledMargins {
             updateCalculators();
             version++;
         }
-    }
-
-    long getNextDeadlineNs() {
-        return hasNewMarks ? earliestSampleNs : StateMachine.NO_DEADLINE;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

@@ -55,6 +55,7 @@ public final class CreditRanges {
     private long legRetention;
     private long legSideRetention;
 
+    private boolean hasOrders;
     private long maxCredit;
     private long maxSpreadCredit;
 
@@ -90,6 +91,7 @@ public final class CreditRanges {
         while (productCount > 0) {
             indexes[products[--productCount]] = ABSENT;
         }
+        hasOrders = false;
         legContract = ABSENT;
         legLots = 0;
         legRetention = 0;
@@ -147,6 +149,7 @@ public final class CreditRanges {
     /** Adds an order that opens or closes the side {@code isLong}. An order in an expired contract has no effect. */
     public void addOrder(int contract, boolean isLong, boolean isOpening, long lots) {
         if (lots > 0 && !margins.referenceData.isExpired(contract)) {
+            hasOrders = true;
             addToTotal(contract, isOpening ? lots : 0);
             addFills(contract, isLong, isOpening, 0, lots, /* sign= */ 1);
             legLots += isSelected(contract, isLong, isOpening) ? lots : 0;
@@ -175,8 +178,8 @@ public final class CreditRanges {
 
     /** Returns the most that any fills of the orders can remove from the credit, less what the shard retains from them. */
     public long computeReserve() {
-        if (hasOverflow() || maxCredit == 0) {
-            return maxCredit;
+        if (!hasOrders || hasOverflow() || maxCredit == 0) {
+            return hasOrders ? maxCredit : 0;
         }
         long reserve = Math.min(maxCredit, computeLoss());
         return Math.max(0, reserve > 0 && legLots > 0 ? Math.min(reserve, bisectLeg(reserve)) : reserve);

@@ -47,6 +47,19 @@ public final class OffMarketLoss {
         return Math.max(0, loss - lotMargin / OPENING_TOLERANCE_DIVISOR);
     }
 
+    /**
+     * Returns what a close loses beyond the {@code lotMargin} that it releases. If that margin covers {@code loss}, it returns the negated
+     * part of the margin that {@link #computeClosingExcess} leaves over.
+     */
+    public static long computeUncoveredLoss(long loss, long lotMargin) {
+        return (loss > lotMargin ? loss : computeClosingExcess(loss, lotMargin)) - lotMargin;
+    }
+
+    /** Returns the loss that a close may have if it freezes none, and uses none of its margin if {@code isMarginRetained}. */
+    public static long computeClosingTolerance(long lotMargin, boolean isMarginRetained) {
+        return isMarginRetained ? lotMargin / CLOSING_TOLERANCE_DIVISOR : lotMargin;
+    }
+
     /** Returns the part of {@code loss} that a close freezes if it releases no margin. */
     public static long computeClosingExcess(long loss, long lotMargin) {
         return Math.max(0, loss - lotMargin / CLOSING_TOLERANCE_DIVISOR);

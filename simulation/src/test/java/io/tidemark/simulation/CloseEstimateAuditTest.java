@@ -6,11 +6,12 @@ import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** The audit must derive the exact estimate that a close freezes in a portfolio of over 16 contracts. */
+/** The audit must accept the linear reserve that a close freezes in a portfolio of over 16 contracts. */
 class CloseEstimateAuditTest extends ScriptedTest {
     private static final int CONTRACT_COUNT = 18;
 
@@ -18,18 +19,18 @@ class CloseEstimateAuditTest extends ScriptedTest {
         super(createPortfolio());
     }
 
-    /** The estimate of 100 lots is at its cap, the margin that the account's hedge offsets. */
+    /** The reserve of 100 lots is at its cap, the margin that the account's hedge offsets. */
     @ParameterizedTest
-    @ValueSource(ints = {1, 100})
-    void soleCloseFreezesItsEstimate(int lots) {
-        var searchedClose = createClosingSell(0, lots, "100");
-        assertResponse(searchedClose, Reason.NONE);
-        long exactCents = exchange.getGateway(0).getCloseReserves(MEMBER);
-        assertResponse(createCancel(searchedClose), Reason.NONE);
+    @CsvSource({"1, 616.69", "100, 20000"})
+    void soleCloseFreezesItsLinearReserve(int lots, String expectedReserve) {
+        for (int attempt = 0; attempt < 2; attempt++) {
+            var close = createClosingSell(0, lots, "100");
+            assertResponse(close, Reason.NONE);
+            assertThat(exchange.getGateway(0).getCloseReserves(MEMBER)).isEqualTo(Money.parse(expectedReserve));
 
-        assertResponse(createClosingSell(0, lots, "100"), Reason.NONE);
-
-        assertThat(exchange.getGateway(0).getCloseReserves(MEMBER)).isGreaterThan(exactCents);
+            assertResponse(createCancel(close), Reason.NONE);
+            assertThat(exchange.getGateway(0).getCloseReserves(MEMBER)).isZero();
+        }
         exchange.waitUntilQuiescent();
     }
 

@@ -17,15 +17,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Account 0 holds 20 contracts, and is net long 5 lots. That takes $500 of its member's $1,000. Each test starts with three
- * closing lots that lower the requirement, two of which came too early for a search.
+ * Account 0 holds 20 contracts, and is net long 5 lots. That takes $500 of its member's $2,000. Each test starts with three
+ * closing lots that lower the requirement, and whose linear reserve is $200 each.
  */
 class LargeHedgeTest extends ScriptedTest {
     private static final int CONTRACT_COUNT = 20;
 
-    private final SimulatedRequest.NewOrder openingOrder = createBuy(0, 3, "100");
-    private final SimulatedRequest.NewOrder searchedClose = createClosingSell(0, 1, "101");
-    private final SimulatedRequest.NewOrder estimatedClose = createClosingSell(0, 2, "100");
+    private final SimulatedRequest.NewOrder openingOrder = createBuy(0, 15, "100");
+    private final SimulatedRequest.NewOrder firstClose = createClosingSell(0, 1, "101");
+    private final SimulatedRequest.NewOrder secondClose = createClosingSell(0, 2, "100");
 
     LargeHedgeTest() {
         super(createLargeHedge());
@@ -35,43 +35,43 @@ class LargeHedgeTest extends ScriptedTest {
     void placeCloses() {
         // This draws the free funds to the account's gateway.
         assertSucceeds(openingOrder, createCancel(openingOrder));
-        assertResponse(searchedClose, Reason.NONE);
-        assertFunds("0", "500");
-        assertResponse(estimatedClose, Reason.NONE);
+        assertResponse(firstClose, Reason.NONE);
         assertFunds("200", "500");
+        assertResponse(secondClose, Reason.NONE);
+        assertFunds("600", "500");
     }
 
     @Test
-    void estimateBecomesExactWithinHalfASecond() {
-        runForMs(550);
+    void missOfTheSliceEndsTheLinearReserve() {
+        assertResponse(createOrder(0, 2, Side.BUY, Effect.OPEN, 12, "100"), Reason.NONE);
 
-        assertFunds("0", "500");
+        assertFunds("1200", "500");
     }
 
     @Test
     void cancelLowersTheEstimateToTheBoundOfTheOtherCloses() {
-        assertResponse(createCancel(estimatedClose), Reason.NONE);
-        assertFunds("100", "500");
-        assertResponse(createCancel(searchedClose), Reason.NONE);
+        assertResponse(createCancel(secondClose), Reason.NONE);
+        assertFunds("200", "500");
+        assertResponse(createCancel(firstClose), Reason.NONE);
         assertFunds("0", "500");
     }
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void lastCentIsUsableFromAnyGateway(int account) {
-        assertResponse(createOrder(account, 2, Side.BUY, Effect.OPEN, 5, "100"), Reason.NONE);
+        assertResponse(createOrder(account, 2, Side.BUY, Effect.OPEN, 15, "100"), Reason.NONE);
     }
 
     @Test
     void lastCentIsWithdrawable() {
-        assertWithdrawable("500");
+        assertWithdrawable("1500");
     }
 
     @Test
     void closeWhoseBoundExceedsTheFundsIsJudgedExactly() {
-        assertResponse(createClosingSell(0, 13, "101"), Reason.INSUFFICIENT_FUNDS);
-        assertResponse(createClosingSell(0, 12, "101"), Reason.NONE);
-        assertFunds("500", "500");
+        assertResponse(createClosingSell(0, 20, "101"), Reason.INSUFFICIENT_FUNDS);
+        assertResponse(createClosingSell(0, 19, "101"), Reason.NONE);
+        assertFunds("1500", "500");
     }
 
     @Test
@@ -79,7 +79,7 @@ class LargeHedgeTest extends ScriptedTest {
         assertResponse(createOrder(0, 1, Side.BUY, Effect.CLOSE, 5, "99"), Reason.NONE);
         List<Call> calls = new ArrayList<>();
         for (int attempt = 0; attempt < 400; attempt++) {
-            var close = createClosingSell(0, 12, "101");
+            var close = createClosingSell(0, 19, "101");
             calls.add(exchange.sendRequest(close));
             exchange.executeRequest(createCancel(close));
         }
@@ -107,7 +107,7 @@ class LargeHedgeTest extends ScriptedTest {
         for (int contract = 0; contract < CONTRACT_COUNT; contract++) {
             builder.addContract("C" + contract, "P", 0, "10", "0.01", "100", "50", "150", "0", 1);
         }
-        builder.addMember("M0", "1000").addMember("M1", "1000000");
+        builder.addMember("M0", "2000").addMember("M1", "1000000");
         for (int account = 0; account <= COUNTERPARTY; account++) {
             builder.addAccount("A" + account, account == COUNTERPARTY ? "M1" : "M0", Math.min(account, 1), "");
         }

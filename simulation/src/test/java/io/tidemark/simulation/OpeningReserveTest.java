@@ -13,7 +13,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Account 0 is long 100 X (lot margin $100) and short 100 Y ($500), with a credit of 80%: a requirement of $12,000. Selling one X
- * raises that by $380, whether it opens or closes. The member has $10,000 available.
+ * raises that by $380, whether it opens or closes. Until a denial, an opening lot freezes its margin and the spread's credit, $580.
+ * The member has $10,000 available.
  */
 class OpeningReserveTest extends ScriptedTest {
     private static final int Y = 1;
@@ -54,7 +55,7 @@ class OpeningReserveTest extends ScriptedTest {
 
         assertSucceeds(createOrder(1, Y, Side.SELL, Effect.OPEN, 5, "100"));
 
-        assertFunds("1950", "12600");
+        assertFunds("2950", "12600");
         assertThat(describeEvents(order)).containsExactly("accepted 5");
     }
 
@@ -93,7 +94,7 @@ class OpeningReserveTest extends ScriptedTest {
     @Test
     void laterMarginRateAddsARestingOrderToTheReserve() {
         assertSucceeds(createCommand(new Command.SetMarginRate("Q", 200)), createSell(0, 20, "100"));
-        assertFunds("2000", "4000");
+        assertFunds("5200", "4000");
 
         assertResponse(createCommand(new Command.SetMarginRate("Q", 1_000)), Reason.NONE);
 
@@ -116,15 +117,15 @@ class OpeningReserveTest extends ScriptedTest {
         var order = createOrder(0, 0, Side.SELL, Effect.AUTO, 10, "100");
         assertSucceeds(createDeposit("100000"), order, createReplace(order, 101, "100"));
 
-        assertFunds("38100", "12000");
+        assertFunds("58100", "12000");
     }
 
     @Test
     void openingLotThatBreaksAWholeCountIsFunded() {
         assertSucceeds(createOrder(2, SMALL, Side.SELL, Effect.OPEN, 1, "100"));
 
-        // The credit of 480 ends, and the scan falls by 100.
-        assertThat(exchange.getFrozenFunds(2)).isEqualTo(380_00);
+        // The lot's margin is 100, and the credit of 480 ends.
+        assertThat(exchange.getFrozenFunds(2)).isEqualTo(580_00);
     }
 
     private void fenceOrderOnUnreachableEngine() {

@@ -6,7 +6,6 @@ import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reserve of a close of all 51 long lots takes the member's last available cent. */
 class ReducedCloseFundingTest extends HedgedAccountTest {
@@ -16,9 +15,6 @@ class ReducedCloseFundingTest extends HedgedAccountTest {
 
     /** The remaining lot releases 100 and loses as much. The engine refuses the replace after any fill. */
     @Test
-    @ExpectedToFail(
-            value = "B305: a replace of a close needs its loss beside the reserve of the lots that it removes",
-            withExceptions = AssertionError.class)
     void reductionToALotWhoseReleasedMarginCoversItsLossNeedsNoFunds() {
         var close = createClose(X1, Side.SELL, 51, "110");
         assertSucceeds(close);

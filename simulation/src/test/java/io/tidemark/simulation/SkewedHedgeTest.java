@@ -6,6 +6,7 @@ import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SkewedHedgeTest extends ScriptedTest {
     private static final int HEDGE_CONTRACT = 2;
     private static final int CONTRACT_COUNT = 20;
+    private static final long CREDIT_CENTS = 960_00;
     private static final long INCREASE_CENTS = 860_00;
 
     SkewedHedgeTest() {
@@ -28,26 +30,25 @@ class SkewedHedgeTest extends ScriptedTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void closeBetweenTwoSearchesFreezesItsWholeIncrease(boolean startsWithCancel) {
+    void linearReserveOfACloseCoversTheCreditOfASkewedScan(boolean startsWithCancel) {
         // This draws funds to the account's gateway.
         SimulatedRequest.NewOrder openingOrder = createBuy(0, 300, "110");
         assertSucceeds(openingOrder, createCancel(openingOrder));
-        // The order took a search, which defers the next one.
         runForMs(1_100);
-        SimulatedRequest.NewOrder cancelledClose = createOrder(0, 3, Side.SELL, Effect.CLOSE, 1, "101");
-        assertResponse(cancelledClose, Reason.NONE);
         if (startsWithCancel) {
-            assertResponse(createOrder(0, 4, Side.SELL, Effect.CLOSE, 1, "101"), Reason.NONE);
-            runForMs(550);
-            assertResponse(createCancel(cancelledClose), Reason.NONE);
+            var cancelledClose = createOrder(0, 3, Side.SELL, Effect.CLOSE, 1, "101");
+            assertSucceeds(cancelledClose, createCancel(cancelledClose));
         }
         assertThat(exchange.getFrozenFunds(0)).isZero();
 
         assertResponse(createOrder(0, HEDGE_CONTRACT, Side.BUY, Effect.CLOSE, 1, "99"), Reason.NONE);
+        assertThat(exchange.getFrozenFunds(0)).isGreaterThan(CREDIT_CENTS);
 
-        assertThat(exchange.getFrozenFunds(0)).isGreaterThan(INCREASE_CENTS);
-        runForMs(550);
-        assertThat(exchange.getFrozenFunds(0)).isEqualTo(INCREASE_CENTS);
+        // The recall of a withdrawal ends the linear reserve.
+        long availableCents =
+                Money.parse("100000") - exchange.getLedgerFunds(MEMBER).collected() - CREDIT_CENTS;
+        assertWithdrawable(Money.format(availableCents));
+        assertThat(exchange.getFrozenFunds(0)).isEqualTo(CREDIT_CENTS);
     }
 
     @Test

@@ -36,9 +36,9 @@ class SteepChainTest extends ScriptedTest {
     }
 
     @Test
-    void requestsAndFillsOfAFundedAccountTakeFewSearches() {
+    void requestsAndFillsOfAFundedAccountTakeFewPasses() {
         assertSucceeds(createOrder(COUNTERPARTY, 1, Side.SELL, Effect.OPEN, 100, "100"));
-        long searchCount = exchange.getGateway(0).getReserveEvaluationCount();
+        long passCount = exchange.getGateway(0).getReserveEvaluationCount();
 
         for (int contract = 0; contract < 2 * PRODUCT_COUNT; contract += 2) {
             var close = createOrder(0, contract, Side.SELL, Effect.CLOSE, 1, "101");
@@ -49,21 +49,21 @@ class SteepChainTest extends ScriptedTest {
             assertResponse(createCancel(quote), Reason.NONE);
         }
 
-        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount)
+        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - passCount)
                 .isLessThan(10);
     }
 
     @Test
-    void burstWhoseEstimateExceedsTheSliceTakesFewSearches() {
+    void burstWhoseLinearReserveExceedsTheSliceTakesOnePassForEachRequest() {
         earnCreditBeyondTheSlice();
-        long searchCount = exchange.getGateway(0).getReserveEvaluationCount();
+        long passCount = exchange.getGateway(0).getReserveEvaluationCount();
 
         List<Call> calls = sendBurst(60);
         runForMs(200);
 
         assertThat(calls).filteredOn(call -> call.getReason() != Reason.NONE).isEmpty();
-        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - searchCount)
-                .isLessThan(10);
+        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - passCount)
+                .isLessThanOrEqualTo(calls.size() + 10);
     }
 
     @ParameterizedTest
@@ -93,13 +93,14 @@ class SteepChainTest extends ScriptedTest {
 
     @Test
     void estimateTakesTheCreditThatAFillAdds() {
-        // The first close takes a search, and the second starts an estimate.
+
         assertSucceeds(createOrder(COUNTERPARTY, 2, Side.BUY, Effect.OPEN, 80, "100"));
         assertResponse(createOrder(0, 4, Side.SELL, Effect.CLOSE, 1, "101"), Reason.NONE);
         assertResponse(createOrder(0, 4, Side.SELL, Effect.CLOSE, 1, "101"), Reason.NONE);
 
         assertResponse(createOrder(0, 2, Side.SELL, Effect.OPEN, 80, "100"), Reason.NONE);
-        runForMs(20);
+        // A large account confirms its fills within 50 ms.
+        runForMs(60);
 
         // The second product is now short 40 lots, which earn a credit of 2,100. Later closes add no bound for its
         // loss.

@@ -12,10 +12,10 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
-import io.tidemark.protocol.wire.CreditRequestEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
@@ -56,6 +56,7 @@ class UpgradedOrderTest {
     private PredecessorFactory predecessors;
     private StateMachine previousGateway;
     private long lastRequestId;
+    private long carriedDeficit;
 
     @BeforeEach
     void startPreviousRelease(@TempDir Path directory) throws IOException {
@@ -75,7 +76,7 @@ class UpgradedOrderTest {
     void laterCloseFreezesTheLossOfAnUpgradedClose() throws IOException {
         sendSell(previousGateway, X, Effect.CLOSE, "90");
 
-        assertReserveOfSecondClose("4500");
+        assertReserveOfSecondClose("5000");
     }
 
     @Test
@@ -87,14 +88,14 @@ class UpgradedOrderTest {
                         new ReplaceOrderEncoder(),
                         replace -> replace.account(0).orderId(1).quantity(50).price(Prices.parse("90"))));
 
-        assertReserveOfSecondClose("4500");
+        assertReserveOfSecondClose("5000");
     }
 
     @Test
-    void upgradedCloseAtTheMarkHasNoLoss() throws IOException {
+    void upgradedCloseAtTheMarkRetainsNoMargin() throws IOException {
         sendSell(previousGateway, X, Effect.CLOSE, "100");
 
-        assertReserveOfSecondClose("0");
+        assertReserveOfSecondClose("5000");
     }
 
     @Test
@@ -103,21 +104,18 @@ class UpgradedOrderTest {
 
         runEntries(upgradeGateway(), 1, 1);
 
-        assertThat(sentTemplateIds).contains(CreditRequestEncoder.TEMPLATE_ID);
+        // Each of the 50 lots ends a credit of half of 100 + 10,000.
+        assertThat(carriedDeficit).isEqualTo(Money.parse("252500"));
     }
 
     @Test
-    void reserveOfAnUpgradedOrderWaitsForTheStartOfItsShard() throws IOException {
+    void upgradedOrderStaysWhileItsShardIsDown() throws IOException {
         sendSell(previousGateway, Y, Effect.OPEN, "100");
-        Gateway gateway = upgradeGateway();
 
-        runEntries(gateway, 1, 110);
-        assertThat(sentTemplateIds)
-                .contains(CreditRequestEncoder.TEMPLATE_ID)
-                .doesNotContain(RemoveOrderEncoder.TEMPLATE_ID);
+        runEntries(upgradeGateway(), 1, 130);
 
-        runEntries(gateway, 111, 130);
-        assertThat(sentTemplateIds).contains(RemoveOrderEncoder.TEMPLATE_ID);
+        assertThat(sentTemplateIds).doesNotContain(RemoveOrderEncoder.TEMPLATE_ID);
+        assertThat(carriedDeficit).isPositive();
     }
 
     private static void runEntries(Gateway gateway, int firstSecond, int lastSecond) {
@@ -154,6 +152,10 @@ class UpgradedOrderTest {
                     @Override
                     public void send(int group, DirectBuffer buffer, int offset, int length) {
                         sentTemplateIds.add(Messages.getTemplateId(buffer, offset));
+                        if (Messages.getTemplateId(buffer, offset) == PositionConfirmationDecoder.TEMPLATE_ID) {
+                            carriedDeficit = Messages.wrapDecoder(new PositionConfirmationDecoder(), buffer, offset)
+                                    .carriedDeficit();
+                        }
                     }
 
                     @Override

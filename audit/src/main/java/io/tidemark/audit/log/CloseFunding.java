@@ -61,7 +61,7 @@ final class CloseFunding {
                 acceptance.side() == Side.BUY,
                 sentPrice,
                 portfolio.getMark(contract));
-        long uncoveredLoss = OffMarketLoss.computeClosingExcess(lotLoss, lotMargin) - lotMargin;
+        long uncoveredLoss = OffMarketLoss.computeUncoveredLoss(lotLoss, lotMargin);
         if (sentLotMargin < uncoveredLoss || sentLotMargin > Math.max(0, uncoveredLoss)) {
             return "freezes %s a lot for an uncovered loss of %s"
                     .formatted(Money.format(sentLotMargin), Money.format(uncoveredLoss));

@@ -163,7 +163,7 @@ final class ReserveSections {
         byte[] bytes = toBytes(reviews::writeSnapshot);
         int flagOffset = Long.BYTES + Integer.BYTES;
         output.write(bytes, 0, flagOffset);
-        output.writeLong(/* marginVersion */ 0);
+
         output.writeInt(/* staleCount */ 0);
         output.write(bytes, flagOffset + 1, bytes.length - flagOffset - 1);
     }
