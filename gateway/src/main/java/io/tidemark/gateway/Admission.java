@@ -219,8 +219,8 @@ final class Admission {
     }
 
     /**
-     * The released margin covers the loss first. The shard retains the rest, which lowers the reserve; in a large account only after a
-     * denial. If funds are short, the close next freezes no loss, and at last has all margin retained. Its price is then protected.
+     * The released margin covers the loss first. The shard retains the rest, which lowers any reserve but the linear one.
+ * If funds are short, the close next freezes no loss, and at last has all margin retained. Its price is then protected.
      */
     private Reason evaluateClosingOrder(Request request, AccountState account, Reason denial) {
         int lots = (int) request.quantity;
@@ -235,7 +235,7 @@ final class Admission {
         long releasedMargin = contracts.getPortfolio().getLotMargin(request.contract);
         long unfrozenLotMargin = Math.min(0, uncoveredLoss);
         long lotMargin = request.price == Messages.NO_PRICE ? unfrozenLotMargin : uncoveredLoss;
-        lotMargin = account.hasConfirmedLots && !account.isLarge ? lotMargin : Math.max(0, lotMargin);
+        
         Reason outcome = funding.fundNewClose(request, account, lotMargin, denial);
         for (int attempt = 0; attempt < 2 && outcome != Reason.NONE && outcome != Request.PARKED; attempt++) {
             if (attempt == 0 || lotMargin > -releasedMargin) {
@@ -246,7 +246,8 @@ final class Admission {
         }
         outcome = funding.judgeStep(request, account, request.contract, request.isBuy, lots, outcome);
         if (outcome == Reason.NONE) {
-            if (lotMargin < uncoveredLoss) {
+            lotMargin = request.isRetained ? lotMargin : Math.max(0, lotMargin);
+ if (lotMargin < uncoveredLoss) {
                 long tolerance =
                         OffMarketLoss.computeClosingTolerance(releasedMargin, /* isMarginRetained= */ lotMargin < 0);
                 price = contracts.computeProtectionPrice(request.contract, request.isBuy, price, tolerance);

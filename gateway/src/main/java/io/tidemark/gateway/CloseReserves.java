@@ -27,7 +27,9 @@ import org.agrona.collections.LongArrayList;
  * <p>A large account keeps the linear need while that takes at most half of the idle slice.
  */
 final class CloseReserves {
-    /** A confirmation takes time linear in the portfolio, here and at the shard. */
+    static final long NOT_LINEAR = -1;
+
+/** A confirmation takes time linear in the portfolio, here and at the shard. */
     private static final long LARGE_CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long UNKNOWN_CARRIED_DEFICIT = Long.MAX_VALUE;
@@ -84,8 +86,11 @@ final class CloseReserves {
         return exits;
     }
 
-    /** Returns what {@code further} adds to the reserve, without a bisection. Its order takes {@code otherCents} of the slice besides. */
-    long computeIncrease(AccountState account, FurtherLots further, long otherCents) {
+    /**
+     * Returns what {@code further} adds to the reserve if that takes only constant time, and otherwise {@link #NOT_LINEAR}. Its order takes
+     * {@code otherCents} of the slice besides.
+     */
+    long computeLinearIncrease(AccountState account, FurtherLots further, long otherCents) {
         if (!account.hasConfirmedLots) {
             return 0;
         }
@@ -97,14 +102,12 @@ final class CloseReserves {
         if (account.isLarge ? isOutdated(account) : needs.isLarge(account)) {
             resizeReserve(account, Resize.ORDINARY);
         }
-        if (account.isLarge && account.unfundedReserve == 0) {
-            long increase = Math.max(0, ReserveNeeds.computeLinearNeed(account, bound) - account.getUsableReserve());
-            if (2 * increase + otherCents <= getIdleFunds(account)) {
-                setLinear(account, true);
-                return increase;
-            }
+        long increase = Math.max(0, ReserveNeeds.computeLinearNeed(account, bound) - account.getUsableReserve());
+        if (!account.isLarge || account.unfundedReserve > 0 || 2 * increase + otherCents > getIdleFunds(account)) {
+            return NOT_LINEAR;
         }
-        return toIncrease(account, further, computeNeed(account, further, ReserveNeeds.NO_LEG), otherCents);
+        setLinear(account, true);
+        return increase;
     }
 
     /** Returns the need with {@code further}. {@code bisectedKey} is as in {@link ReserveNeeds#computeNeed}, and subject to the member's budget. */

@@ -58,7 +58,7 @@ final class OrderFunding {
                 : outcome;
     }
 
-    /** Funds a new close that freezes {@code lotMargin} for each lot. The shard retains a negative one. */
+    /** Funds a new close that freezes {@code lotMargin} for each lot. A negative one applies only if {@link Request#isRetained} then holds. */
     Reason fundNewClose(Request request, AccountState account, long lotMargin, Reason denial) {
         int lots = (int) request.quantity;
         long cents = MarginMath.multiplySaturated(lots, Math.max(0, lotMargin));
@@ -98,7 +98,7 @@ final class OrderFunding {
         }
         credit.abandonClaim(request, account);
         long deficit = account.unfundedReserve;
-        long increase = Math.max(0, request.bisectedNeed - account.getReserve() - deficit);
+        long increase = Math.max(0, request.need - account.getReserve() - deficit);
         request.stepDenial = Reason.NONE;
         return switch (exits.addStep(account, contract, /* isLong= */ !isBuy, lots, deficit, increase)) {
             case ADDED -> {
@@ -134,16 +134,16 @@ final class OrderFunding {
         further.setRequest(request, replaced, lots, lotMargin);
         // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
         long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
-        request.isBisected = denial != Reason.NONE
-                && account.hasConfirmedLots
-                && (lotMargin < 0 || account.bisectedOrderKey == ReserveNeeds.NO_LEG);
-        if (denial == Reason.NONE || !account.hasConfirmedLots) {
-            request.addedReserve = reserves.computeIncrease(account, further, otherCents);
-            request.bisectedNeed = account.getUsableReserve() + request.addedReserve;
-        } else {
+        request.isBisected = denial != Reason.NONE && account.hasConfirmedLots && (lotMargin < 0 || account.bisectedOrderKey == ReserveNeeds.NO_LEG);
+        request.addedReserve = denial == Reason.NONE || !account.hasConfirmedLots
+                ? reserves.computeLinearIncrease(account, further, otherCents)
+                : CloseReserves.NOT_LINEAR;
+        request.isRetained = request.addedReserve == CloseReserves.NOT_LINEAR;
+        request.need = 0;
+        if (request.addedReserve == CloseReserves.NOT_LINEAR) {
             long bisectedKey = request.isBisected ? ReserveNeeds.FURTHER_LEG : account.bisectedOrderKey;
-            request.bisectedNeed = reserves.computeNeed(account, further, bisectedKey);
-            request.addedReserve = reserves.toIncrease(account, further, request.bisectedNeed, otherCents);
+            request.need = reserves.computeNeed(account, further, denial == Reason.NONE ? ReserveNeeds.NO_LEG : bisectedKey);
+            request.addedReserve = reserves.toIncrease(account, further, request.need, otherCents);
         }
         boolean isBuy = further.isLong == further.isOpening;
         if (!further.isOpening

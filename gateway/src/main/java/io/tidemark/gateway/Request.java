@@ -46,7 +46,10 @@ final class Request {
     // Of the latest evaluation: what the order adds to its account's close reserve, and the need that a bisection has
     // found.
     long addedReserve;
-    long bisectedNeed;
+    long need;
+
+/** Of the latest evaluation: whether the reserve counts on the retention of the margin that a close releases. */
+boolean isRetained;
 
     /** Of the latest evaluation: whether the order becomes its account's bisected one. */
     boolean isBisected;

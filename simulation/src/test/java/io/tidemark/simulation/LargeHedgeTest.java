@@ -88,17 +88,17 @@ class LargeHedgeTest extends ScriptedTest {
     }
 
     @Test
-    void fillRaisesTheReserveOfClosesThatWereSearched() {
+    void fillRaisesTheReserveOfRestingCloses() {
         var close = createClosingSell(0, 7, "101");
         assertResponse(close, Reason.NONE);
-        assertFunds("0", "500");
+        assertFunds("300", "500");
 
         assertResponse(createOrder(COUNTERPARTY, 2, Side.BUY, Effect.OPEN, 1, "100"), Reason.NONE);
         assertResponse(createOrder(0, 2, Side.SELL, Effect.OPEN, 1, "100"), Reason.NONE);
         runForMs(100);
 
-        assertFunds("200", "400");
-        assertWithdrawable("400");
+        assertWithdrawable("1100");
+        assertFunds("500", "400");
         assertThat(describeEvents(close)).containsExactly("accepted 7");
     }
 
