@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages on the channels between groups. Template ids start at 100, so they are unique across both schemas. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="io.tidemark.protocol.wire" id="2" version="4" byteOrder="littleEndian">
+                   package="io.tidemark.protocol.wire" id="2" version="5" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
 
   <!-- Gateway to engine: an order. It is accepted already if gatewayQuantity covers it. Otherwise a LotsReserved or
@@ -134,8 +134,8 @@
     <field name="reachable" id="2" type="Flag"/>
   </sbe:message>
 
-  <!-- A RemoveOrder that an operator's change awaits, from a gateway through shard 0 to an engine that the gateway
-       cannot reach. It returns the same way once the order can no longer trade. -->
+  <!-- A RemoveOrder from a gateway through a shard to an engine that the gateway cannot reach. It returns the same way
+       once the order can no longer trade. changeNumber is 0 unless an operator's change awaits it. -->
   <sbe:message name="RelayedCancel" id="322" sinceVersion="4">
     <field name="orderKey" id="1" type="int64"/>
     <field name="changeNumber" id="2" type="int64"/>
@@ -245,6 +245,21 @@
     <field name="returnedTotal" id="3" type="int64" description="The sum of the returns of this holder that threshold includes"/>
     <field name="epoch" id="4" type="int32"/>
     <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="The loans of the other holders and the collected margin, which a cancel or a close there can free"/>
+  </sbe:message>
+
+  <!-- Shard to engine, for a position limit that was lowered: cancel the newest opening orders until the others have at
+       most maxLots. The largest int64 only asks for the response. -->
+  <sbe:message name="WorkingLotsCap" id="550" sinceVersion="5">
+    <field name="resource" id="1" type="int64"/>
+    <field name="requestNumber" id="2" type="int64"/>
+    <field name="maxLots" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Engine to shard: the response to a WorkingLotsCap, behind its cancels. -->
+  <sbe:message name="WorkingLotsTotal" id="551" sinceVersion="5">
+    <field name="resource" id="1" type="int64"/>
+    <field name="requestNumber" id="2" type="int64"/>
+    <field name="workingLots" id="3" type="int64" description="The weighted open lots of the remaining opening orders"/>
   </sbe:message>
 
   <!-- Gateway to shard. It also gives up the leases of all older epochs. -->

@@ -79,6 +79,7 @@ import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.protocol.wire.UnpricedContractsDecoder;
+import io.tidemark.protocol.wire.WorkingLotsCapDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.PeerWatcher;
 import io.tidemark.replication.StateMachine;
@@ -114,6 +115,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final StepPacer pacer;
     private final SelectedOrders selected;
     private final BulkCancels cancels;
+    private final LimitCancels limitCancels;
     private final DayCloser dayCloser;
     private final DirectCancels directCancels;
     private final MarkRequests requests;
@@ -180,6 +182,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         holder.setDeadlineExtender(claimId -> claimId < 0 ? 0 : matcher.extendDeadline(Math.toIntExact(claimId)));
         limitCheck = new LimitCheck(lots, deferredOrders, holder, matcher, reporter);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
+        limitCancels = new LimitCancels(settings, pool, orders, selected, matcher, pacer, writer);
         dayCloser = new DayCloser(
                 index, layout.gatewayCount(), settings, cancels, marks, reporter, matcher.suspendedContracts, outbox);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
@@ -324,6 +327,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 onRemoveOrders(sourceGroup, Messages.wrapDecoder(new RemoveOrdersDecoder(), buffer, offset));
             case RelayedCancelDecoder.TEMPLATE_ID ->
                 onRelayedCancel(sourceGroup, Messages.wrapDecoder(new RelayedCancelDecoder(), buffer, offset));
+            case WorkingLotsCapDecoder.TEMPLATE_ID ->
+                limitCancels.onCap(sourceGroup, Messages.wrapDecoder(new WorkingLotsCapDecoder(), buffer, offset));
             case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
             case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
                 enableCancelOnDisconnect(
@@ -417,6 +422,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         directCancels.writeSnapshot(output);
         reservations.writeSnapshot(output);
         earlyCancels.writeSnapshot(output);
+        limitCancels.writeSnapshot(output);
     }
 
     @Override
@@ -442,6 +448,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         directCancels.readSnapshot(input);
         reservations.readSnapshot(input);
         earlyCancels.readSnapshot(input);
+        limitCancels.readSnapshot(input);
     }
 
     @Override
@@ -654,12 +661,13 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     private boolean hasStepWork() {
-        return cancels.hasWork() || matcher.hasHeldOrders();
+        return cancels.hasWork() || limitCancels.hasWork() || matcher.hasHeldOrders();
     }
 
     /** Cancels and sweeps have a budget each, so that neither starves the other. */
     private void runStep() {
         cancels.runStep();
+        limitCancels.runStep();
         if (matcher.hasHeldOrders()) {
             pacer.refillBudget();
             matcher.resumeHeldOrders();

@@ -122,6 +122,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final CancelOnDisconnect cancelOnDisconnect;
     private final RequestForwarder forwarder;
     private final EarlyRemovals earlyRemovals;
+    private final RelayedCancels relayedCancels;
+    private final OversizedOrders oversizedOrders;
     private final PositionExpiries expiredPositions;
     private final Prefetcher prefetcher;
     private final LoadShedder shedder;
@@ -171,6 +173,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         stepPermits = new StepPermits(layout, writer);
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
+        relayedCancels = new RelayedCancels(index, layout, accounts, contracts, orders, pacer, outbox);
+        oversizedOrders = new OversizedOrders(contracts, orders, engines, relayedCancels, pacer, writer);
         var fencedHedges = new FencedHedges(contracts, positions, orders, holder);
         closeCancels = new CloseCancels(contracts, orders, holder, fencedHedges, pacer, engines);
         reserves = new CloseReserves(
@@ -443,6 +447,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixAcceptor.endEntry();
         fixDispatcher.dispatchActions();
         cancelOnDisconnect.endEntry(nowNs);
+        oversizedOrders.endEntry(nowNs);
+        relayedCancels.endEntry(nowNs);
         cancelScan.endEntry();
         massCancelConfirmations.sendProbes();
         reserves.adjustDueReserves();
@@ -463,6 +469,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long controlDeadlineNs = Math.min(
                 Math.min(leases.getNextDeadlineNs(), markProbes.getNextDeadlineNs()),
                 earlyRemovals.getNextDeadlineNs());
+        controlDeadlineNs = Math.min(
+                controlDeadlineNs, Math.min(relayedCancels.getNextDeadlineNs(), oversizedOrders.getNextDeadlineNs()));
         long reserveDeadlineNs =
                 Math.min(reserves.getSearches().getNextDeadlineNs(), reserveReviews.getNextDeadlineNs());
         long scanDeadlineNs = Math.min(cancelScan.getNextDeadlineNs(), reserveDeadlineNs);
@@ -498,6 +506,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         earlyRemovals.writeSnapshot(output);
         expiredPositions.writeSnapshot(output);
         shedder.writeSnapshot(output);
+        relayedCancels.writeSnapshot(output);
+        oversizedOrders.writeSnapshot(output);
     }
 
     @Override
@@ -531,6 +541,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         earlyRemovals.readSnapshot(input);
         expiredPositions.readSnapshot(input);
         shedder.readSnapshot(input);
+        relayedCancels.readSnapshot(input);
+        oversizedOrders.readSnapshot(input);
     }
 
     private boolean cancelsOnDisconnect(long clientId) {
@@ -628,9 +640,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
                 credit.setMarginCall(status.member(), status.inMarginCall() == Flag.TRUE);
             }
-            case RelayedCancelDecoder.TEMPLATE_ID ->
-                reserveReviews.onRelayedCancelConfirmed(
-                        wrapDecoder(new RelayedCancelDecoder(), buffer, offset).changeNumber());
+            case RelayedCancelDecoder.TEMPLATE_ID -> {
+                RelayedCancelDecoder cancel = wrapDecoder(new RelayedCancelDecoder(), buffer, offset);
+                if (cancel.changeNumber() == 0) {
+                    relayedCancels.onConfirmed(cancel);
+                } else {
+                    reserveReviews.onRelayedCancelConfirmed(cancel.changeNumber());
+                }
+            }
             case CloseSuspensionDecoder.TEMPLATE_ID -> {
                 CloseSuspensionDecoder suspension = wrapDecoder(new CloseSuspensionDecoder(), buffer, offset);
                 boolean cancelsLiveCloses = suspension.cancelsLiveCloses() == Flag.TRUE;
@@ -673,6 +690,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 int spreadCount = getReferenceData().getSpreads().size();
                 List<ReferenceUpdate> updates = settings.applyReferenceChange(buffer, offset);
                 contracts.applySettings();
+                oversizedOrders.onUpdates(updates, getReferenceData());
                 accounts.applySettings();
                 if (getReferenceData().getSpreads().size() > spreadCount) {
                     ExchangeSettings.announceSpreadCount(getReferenceData(), layout, writer);
@@ -708,10 +726,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 }
             }
             case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
-            case ChangeEndDecoder.TEMPLATE_ID ->
-                reserveReviews.onChangeEnd(
-                        sourceGroup,
-                        wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber());
+            case ChangeEndDecoder.TEMPLATE_ID -> {
+                long changeNumber =
+                        wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber();
+                if (!oversizedOrders.tryDeferAck(sourceGroup, changeNumber)) {
+                    reserveReviews.onChangeEnd(sourceGroup, changeNumber);
+                }
+            }
             default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
         }
     }

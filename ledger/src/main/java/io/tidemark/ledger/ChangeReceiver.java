@@ -28,7 +28,7 @@ import org.agrona.collections.MutableInteger;
 
 /** Every shard's part in operators' commands: it applies a change, and reports when the resulting work is done. */
 final class ChangeReceiver {
-    /** A change is complete when {@code resources} are recalled and the shard is in {@code tradingDay}. */
+    /** A change is complete when {@code resources} are recalled, their live orders fit, and the shard is in {@code tradingDay}. */
     private record PendingChange(
             long changeNumber, int tradingDay, List<Long> resources, MutableInteger recalledCount) {}
 
@@ -38,6 +38,7 @@ final class ChangeReceiver {
     private final Members members;
     private final Corrector corrector;
     private final PositionLimits limits;
+    private final ExceededLimits exceededLimits;
     private final Settlement settlement;
     private final GatewayPositions gatewayPositions;
     private final List<PendingChange> pendingChanges = new ArrayList<>();
@@ -61,6 +62,7 @@ final class ChangeReceiver {
         this.members = members;
         this.corrector = corrector;
         this.limits = limits;
+        exceededLimits = new ExceededLimits(shard, limits);
         this.settlement = settlement;
     }
 
@@ -111,6 +113,7 @@ final class ChangeReceiver {
     void onChangeEnd(long changeNumber) {
         var change =
                 new PendingChange(changeNumber, settlement.getRequestedDay(), changedResources, new MutableInteger());
+        changedResources.forEach(exceededLimits::addLimit);
         changedResources = new ArrayList<>();
         if (!tryCompleteChange(change)) {
             sendAck(changeNumber, 0, /* isComplete= */ false);
@@ -118,7 +121,12 @@ final class ChangeReceiver {
         }
     }
 
+    ExceededLimits getExceededLimits() {
+        return exceededLimits;
+    }
+
     void completeChanges() {
+        exceededLimits.endEntry();
         pendingChanges.removeIf(this::tryCompleteChange);
     }
 
@@ -161,7 +169,8 @@ final class ChangeReceiver {
         for (MutableInteger index = change.recalledCount();
                 index.get() < change.resources().size();
                 index.increment()) {
-            if (!shard.lender.getPool(change.resources().get(index.get())).isRecallComplete()) {
+            long resource = change.resources().get(index.get());
+            if (!shard.lender.getPool(resource).isRecallComplete() || exceededLimits.containsLimit(resource)) {
                 return false;
             }
         }

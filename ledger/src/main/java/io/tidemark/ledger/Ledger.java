@@ -75,6 +75,7 @@ import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
+import io.tidemark.protocol.wire.WorkingLotsTotalDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -287,6 +288,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                                 .member());
             case StepPermitReturnDecoder.TEMPLATE_ID ->
                 stepPermits.onReturn(sourceGroup, Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset));
+            case WorkingLotsTotalDecoder.TEMPLATE_ID ->
+                receiver.getExceededLimits()
+                        .onTotal(
+                                shard.layout.getIndexInRole(sourceGroup),
+                                Messages.wrapDecoder(new WorkingLotsTotalDecoder(), buffer, offset));
             case PositionQueryDecoder.TEMPLATE_ID -> members.sendPositionTotals(sourceGroup);
             case MarkSyncDecoder.TEMPLATE_ID ->
                 marks.relay.respondToSync(
@@ -400,6 +406,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
         timerNs = Math.min(timerNs, feeds.getGatewayPositions().getNextDeadlineNs());
         timerNs = Math.min(timerNs, deferrals.getNextDeadlineNs());
+        timerNs = Math.min(timerNs, receiver.getExceededLimits().getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 
@@ -426,6 +433,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         recorder.writeSnapshot(output);
         deficits.writeSnapshot(output);
         commandedMarks.writeSnapshot(output);
+        receiver.getExceededLimits().writeSnapshot(output);
     }
 
     @Override
@@ -451,6 +459,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         recorder.readSnapshot(input);
         deficits.readSnapshot(input);
         commandedMarks.readSnapshot(input);
+        receiver.getExceededLimits().readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {

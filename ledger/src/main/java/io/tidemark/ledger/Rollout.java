@@ -111,7 +111,7 @@ final class Rollout {
             remarks.add(deficits.describeDeficits());
         }
         if (exceededLimitCount > 0) {
-            remarks.add("positions and live orders exceed the new limit on " + exceededLimitCount
+            remarks.add("positions exceed the new limit on " + exceededLimitCount
                     + (exceededLimitCount == 1 ? " side" : " sides") + ", where opening orders are blocked");
         }
         if (!incompleteGroups.isEmpty()) {

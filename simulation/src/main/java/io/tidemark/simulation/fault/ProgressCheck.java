@@ -113,8 +113,14 @@ final class ProgressCheck {
         }
     }
 
-    /** The replacement of a token awaits even a fenced gateway. */
+    /** The replacement of a token awaits even a fenced gateway, and a lower limit the orders that a gateway has sent to an engine. */
     private boolean canComplete(Command command) {
+        if (command instanceof Command.SetPositionLimit) {
+            return layout.listGroups(Role.GATEWAY)
+                    .allMatch(gateway -> !topology.isConnected(authorityGroup, gateway)
+                            || topology.countLinks(gateway, Role.ENGINE, SimulatedTopology.Link.CONNECTED)
+                                    == layout.engineCount());
+        }
         return !(command instanceof Command.SetMemberToken)
                 || layout.listGroups(Role.GATEWAY).allMatch(gateway -> topology.isConnected(authorityGroup, gateway));
     }

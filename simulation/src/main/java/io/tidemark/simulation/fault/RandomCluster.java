@@ -38,6 +38,7 @@ final class RandomCluster {
     private final Consumer<String> trace;
     private final Map<String, Long> counts;
     private final ChangeCheck changeCheck;
+    private final LiveOrderCheck liveOrderCheck;
     private final CancelCheck cancelCheck;
     private final ListingWorkload listingWorkload;
 
@@ -48,6 +49,7 @@ final class RandomCluster {
         this.counts = counts;
         exchange = new SimulatedExchange(RandomExchange.createExchange(random.split()), drawConfig());
         changeCheck = new ChangeCheck(exchange);
+        liveOrderCheck = new LiveOrderCheck(exchange);
         cancelCheck = new CancelCheck(exchange);
         listingWorkload = new ListingWorkload(this);
         // The seed's bits decide, so that the other draws stay the same.
@@ -63,6 +65,7 @@ final class RandomCluster {
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener(new DurabilityCheck(exchange.getCluster()));
         exchange.addCommitListener(changeCheck);
+        exchange.addCommitListener(liveOrderCheck);
         exchange.enableSnapshotChecks();
     }
 
@@ -111,6 +114,7 @@ final class RandomCluster {
     private Call recordCall(Call call) {
         calls.add(call);
         changeCheck.onRequest(call);
+        liveOrderCheck.onRequest(call);
         return call;
     }
 
