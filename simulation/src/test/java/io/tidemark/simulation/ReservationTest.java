@@ -145,13 +145,19 @@ class ReservationTest extends ScriptedTest {
         assertSucceeds(createBuy(COUNTERPARTY_ON_GATEWAY_0, 12, "100"));
         blockLinks(getEngineGroup(0), GATEWAY);
         reserveLots(12);
-        assertResponse(createCommand(new Command.SetPositionLimit(Scope.MEMBER, "M1", "P", 12)), Reason.NONE);
+        Call command = exchange.sendRequest(createCommand(new Command.SetPositionLimit(Scope.MEMBER, "M1", "P", 12)));
+        runForMs(100);
 
         Call call = exchange.sendRequest(createBuy(COUNTERPARTY, 12, "100"));
         runForMs(300);
+        assertThat(command.isAnswered())
+                .as("the reservation may belong to an order in transit")
+                .isFalse();
         healFaults();
 
         assertThat(call.getReason()).isEqualTo(Reason.MEMBER_POSITION_LIMIT);
+        assertThat(command.getReason()).isEqualTo(Reason.NONE);
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isEqualTo(1);
     }
 
     /** Submits the request of a gateway's leader that then failed to commit the order. */

@@ -47,5 +47,7 @@ public final class GatewayImporter {
         getField(gateway, "earlyRemovals", EarlyRemovals.class).writeSnapshot(output);
         getField(gateway, "expiredPositions", PositionExpiries.class).writeSnapshot(output);
         getField(gateway, "shedder", LoadShedder.class).writeSnapshot(output);
+        OrderSections.writeRelayedCancels(gateway, output);
+        OrderSections.writeOversizedOrders(output);
     }
 }

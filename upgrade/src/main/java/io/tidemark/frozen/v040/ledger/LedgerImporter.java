@@ -36,5 +36,8 @@ public final class LedgerImporter {
         getField(ledger, "recorder", ArchiveRecorder.class).writeSnapshot(output);
         getField(ledger, "deficits", Deficits.class).writeSnapshot(output);
         getField(ledger, "commandedMarks", CommandedMarks.class).writeSnapshot(output);
+        // ExceededLimits: no request and no limit. An upgrade cancels no order.
+        output.writeLong(0);
+        output.writeInt(0);
     }
 }
