@@ -57,7 +57,7 @@ final class LiveOrderCheck implements CommitListener {
     private static void verifyOrder(OrderLots order, ReferenceData data, Map<Long, Long> lotsByResource) {
         Contract contract = data.getContract(order.contract());
         OrderLots.Version version = order.versions().get(0);
-        long openQuantity = version.quantity() - order.filledQuantity();
+        long openQuantity = (long) version.quantity() - order.filledQuantity();
         Invariant.check(
                 openQuantity <= data.getProduct(contract.product()).maxOrderQuantity(),
                 "a live order fits the maximum order size",
