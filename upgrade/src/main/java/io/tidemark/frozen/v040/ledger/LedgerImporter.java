@@ -27,10 +27,10 @@ public final class LedgerImporter {
         getField(ledger, "feeds", EngineFeeds.class).writeSnapshot(output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
         getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
-        getField(ledger, "transfers", Transfers.class).writeSnapshot(output);
+        TransfersSection.writeSnapshot(getField(ledger, "transfers", Transfers.class), output);
         getField(ledger, "settlement", Settlement.class).writeSnapshot(output);
         getField(ledger, "receiver", ChangeReceiver.class).writeSnapshot(output);
-        getField(ledger, "authority", ChangeAuthority.class).writeSnapshot(output);
+        AuthoritySection.writeSnapshot(getField(ledger, "authority", ChangeAuthority.class), output);
         getField(ledger, "review", SettlementReview.class).writeSnapshot(output);
         getField(ledger, "assembler", CommandAssembler.class).writeSnapshot(output);
         getField(ledger, "recorder", ArchiveRecorder.class).writeSnapshot(output);
