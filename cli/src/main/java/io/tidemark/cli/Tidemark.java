@@ -2,6 +2,8 @@ package io.tidemark.cli;
 
 import io.tidemark.cli.desk.DeskCommand;
 import io.tidemark.protocol.Release;
+import java.io.PrintStream;
+import java.nio.charset.Charset;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine;
@@ -39,6 +41,8 @@ public final class Tidemark {
 
     public static void main(String[] arguments) {
         Locale.setDefault(Locale.ROOT);
+        var standardOutput = new StandardOutput();
+        System.setOut(new PrintStream(standardOutput, /* autoFlush= */ true, Charset.defaultCharset()));
         // Building the options of every subcommand is a large part of a node's start, so only the named one is built.
         List<Class<?>> named = SUBCOMMANDS.stream()
                 .filter(type -> arguments.length > 0
@@ -51,9 +55,11 @@ public final class Tidemark {
         command.getOut().flush();
         // A PrintStream throws no exception.
         if (System.out.checkError()) {
-            command.getErr()
-                    .println(
-                            "tidemark: cannot write to standard output, so the output is incomplete: the disk is full, or the pipe is closed");
+            standardOutput
+                    .describeFailure()
+                    .ifPresent(cause -> command.getErr()
+                            .println("tidemark: cannot write to standard output, so the output is incomplete: "
+                                    + cause));
             exitCode = Math.max(exitCode, ExitCode.SOFTWARE);
         }
         System.exit(exitCode);

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
@@ -194,13 +195,21 @@ final class AddListingCommands {
         @Parameters(index = "0", paramLabel = "PRODUCT_A", description = "The first leg.")
         String productA;
 
-        @Parameters(index = "1", paramLabel = "RATIO_A", description = "Its weighted lots in one spread.")
+        @Parameters(
+                index = "1",
+                paramLabel = "RATIO_A",
+                showDefaultValue = Visibility.NEVER,
+                description = "Its weighted lots in one spread.")
         int ratioA;
 
         @Parameters(index = "2", paramLabel = "PRODUCT_B", description = "The second leg.")
         String productB;
 
-        @Parameters(index = "3", paramLabel = "RATIO_B", description = "Its weighted lots in one spread.")
+        @Parameters(
+                index = "3",
+                paramLabel = "RATIO_B",
+                showDefaultValue = Visibility.NEVER,
+                description = "Its weighted lots in one spread.")
         int ratioB;
 
         @Parameters(index = "4", paramLabel = "RATE", description = "The credit, as a fraction such as 0.7.")

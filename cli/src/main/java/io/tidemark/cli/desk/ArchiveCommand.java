@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -25,7 +26,11 @@ abstract class ArchiveCommand<T> extends ApiCommand {
     @Parameters(index = "0", paramLabel = "MEMBER", description = "The member's name.")
     String member;
 
-    @Parameters(index = "1", paramLabel = "DAY", description = "A trading day that the archive retains.")
+    @Parameters(
+            index = "1",
+            paramLabel = "DAY",
+            showDefaultValue = Visibility.NEVER,
+            description = "A trading day that the archive retains.")
     int day;
 
     @Option(names = "--account", paramLabel = "ACCOUNT", description = "Only this account.")

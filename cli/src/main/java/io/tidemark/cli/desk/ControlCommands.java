@@ -11,6 +11,7 @@ import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -67,7 +68,11 @@ final class ControlCommands {
         @Parameters(index = "0", paramLabel = "PRODUCT", description = "The product's name.")
         String product;
 
-        @Parameters(index = "1", paramLabel = "LOTS", description = "Weighted lots for each side.")
+        @Parameters(
+                index = "1",
+                paramLabel = "LOTS",
+                showDefaultValue = Visibility.NEVER,
+                description = "Weighted lots for each side.")
         long limit;
 
         @Option(names = "--scope", paramLabel = "SCOPE", description = "member or group.")
@@ -95,7 +100,11 @@ final class ControlCommands {
         @Parameters(index = "0", paramLabel = "PRODUCT", description = "The product's name.")
         String product;
 
-        @Parameters(index = "1", paramLabel = "LOTS", description = "The largest quantity.")
+        @Parameters(
+                index = "1",
+                paramLabel = "LOTS",
+                showDefaultValue = Visibility.NEVER,
+                description = "The largest quantity.")
         long quantity;
 
         @Override

@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -33,6 +34,7 @@ final class SettlementCommands {
         @Parameters(
                 index = "0",
                 paramLabel = "DAY",
+                showDefaultValue = Visibility.NEVER,
                 description = "The current trading day, as 'desk contracts' shows it. Any other is refused.")
         int day;
 
@@ -129,7 +131,11 @@ final class SettlementCommands {
 
     @Command(name = "statements", description = "Print the statements of a settled day as CSV.")
     static final class PrintStatements extends ApiCommand {
-        @Parameters(index = "0", paramLabel = "DAY", description = "A settled day that the archive retains.")
+        @Parameters(
+                index = "0",
+                paramLabel = "DAY",
+                showDefaultValue = Visibility.NEVER,
+                description = "A settled day that the archive retains.")
         int day;
 
         @Option(names = "--member", paramLabel = "MEMBER", description = "Only this member's statement.")
