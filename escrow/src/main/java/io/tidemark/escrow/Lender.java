@@ -11,6 +11,7 @@ import io.tidemark.protocol.wire.LimitDemandDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.AbstractList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -150,6 +151,25 @@ public final class Lender {
     public long getSettled(long resource) {
         Pool pool = poolsByResource.get(resource);
         return pool != null ? pool.getSettled() : opening.getSettled(resource) + openingFills.getTotal(resource);
+    }
+
+    /**
+     * Returns views that together have every resource of {@code shard} with a {@link #getSettled} other than 0. They only grow at
+     * their ends, so a reader can continue after other entries. A resource can be in several.
+     */
+    public List<List<Long>> viewUsedResources(int shard) {
+        List<Long> pooledResources = new AbstractList<>() {
+            @Override
+            public Long get(int index) {
+                return pools.get(index).resource;
+            }
+
+            @Override
+            public int size() {
+                return pools.size();
+            }
+        };
+        return List.of(opening.listCarriedResources(shard), openingFills.viewResources(), pooledResources);
     }
 
     /** Returns the pools of all resources that have been used, for reads. */

@@ -12,10 +12,14 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 
 /**
  * The slices that exist before the first order. Position resources number in the millions, so no message carries them:
@@ -56,6 +60,8 @@ public final class OpeningAllocation {
 
     private final Long2LongCounterMap settledByResource = new Long2LongCounterMap(0);
 
+    private final List<LongArrayList> carriedResourcesByShard;
+
     /** The gateways whose accounts carry a position in the product of a group's limit. They get a double share. */
     private final Long2ObjectHashMap<BitSet> carriersByGroupLimit = new Long2ObjectHashMap<>();
 
@@ -86,6 +92,16 @@ public final class OpeningAllocation {
             settledByResource.addAndGet(funds, calculator.computeRequirement(positions, account));
             addCarriedLots(exchange.positions(), account);
         }
+        carriedResourcesByShard =
+                Stream.generate(LongArrayList::new).limit(layout.shardCount()).toList();
+        settledByResource.forEach((resource, amount) -> carriedResourcesByShard
+                .get(layout.getOwnerShard(ResourceIds.getOwner(resource)))
+                .addLong(resource));
+    }
+
+    /** Returns the resources of {@code shard} with a {@link #getSettled} other than 0, in the same order on every replica. */
+    public List<Long> listCarriedResources(int shard) {
+        return Collections.unmodifiableList(carriedResourcesByShard.get(shard));
     }
 
     /** Returns the position limit {@code resource} as {@code referenceData} defines it. */

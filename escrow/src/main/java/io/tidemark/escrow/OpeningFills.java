@@ -5,6 +5,8 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
@@ -49,6 +51,11 @@ final class OpeningFills {
     /** Returns the resources with fills, in order of their first fill. */
     long[] listResources() {
         return resources.toLongArray();
+    }
+
+    /** Returns a view of {@link #listResources}. */
+    List<Long> viewResources() {
+        return Collections.unmodifiableList(resources);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

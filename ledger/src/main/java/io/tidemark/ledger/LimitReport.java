@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
 import io.tidemark.escrow.ResourceIds;
+import io.tidemark.margin.Bounds;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.LedgerLimit;
@@ -9,11 +10,13 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
 /** Builds one page of a shard's most used position limits. It changes no state. */
 final class LimitReport {
@@ -42,7 +45,7 @@ final class LimitReport {
         List<LimitScope> scopes = scope == null ? List.of(LimitScope.values()) : List.of(scope);
         if (query.id() == null) {
             return query.resources() == null
-                    ? scanOwners(scopes)
+                    ? scanUsedLimits(scopes)
                     : rankResources(query.resources(), scopes, owner -> true);
         }
         if (scope == null) {
@@ -53,11 +56,12 @@ final class LimitReport {
             return rankResources(query.resources(), scopes, owner -> owner == selectedOwner);
         }
         rankLimits(scope, selectedOwner);
-        return createPage(null);
+        return createPage();
     }
 
     /** Skips the ids that are not limits of this shard. */
-    private Page<LedgerLimit> rankResources(List<Long> resources, List<LimitScope> scopes, IntPredicate isSelected) {
+    private Page<LedgerLimit> rankResources(
+            Collection<Long> resources, List<LimitScope> scopes, IntPredicate isSelected) {
         for (long resource : resources) {
             LimitScope scope = getScope(resource);
             int owner = ResourceIds.getOwner(resource);
@@ -70,7 +74,7 @@ final class LimitReport {
                 rankLimit(resource);
             }
         }
-        return createPage(null);
+        return createPage();
     }
 
     private int getOwnerCount(LimitScope scope) {
@@ -83,20 +87,24 @@ final class LimitReport {
         return ResourceIds.isGroupLimit(resource) ? LimitScope.GROUP : LimitScope.MEMBER;
     }
 
-    private Page<LedgerLimit> scanOwners(List<LimitScope> scopes) {
-        int limitsPerIndex = 2 * scopes.size() * shard.getReferenceData().getProductCount();
-        long indexCount = (long) Math.max(1, SCANNED_LIMITS_PER_PAGE / limitsPerIndex) * shard.layout.shardCount();
+    /** The cursor's key selects one of the lender's lists, and its index a position in that. */
+    private Page<LedgerLimit> scanUsedLimits(List<LimitScope> scopes) {
+        List<List<Long>> lists = shard.lender.viewUsedResources(shard.index);
+        Bounds.checkRange("start.key", query.start().key(), 0, lists.size() - 1);
+        Set<Long> resources = new LinkedHashSet<>();
+        int remainingCount = SCANNED_LIMITS_PER_PAGE;
         int start = Math.max(0, query.start().index());
-        long end = start + indexCount;
-        boolean hasNextPage = false;
-        for (LimitScope scope : scopes) {
-            int ownerCount = getOwnerCount(scope);
-            for (int owner = start; owner < Math.min(end, ownerCount); owner++) {
-                rankLimits(scope, owner);
-            }
-            hasNextPage |= end < ownerCount;
+        Page.Cursor next = null;
+        for (int listIndex = (int) query.start().key(); listIndex < lists.size() && next == null; listIndex++) {
+            List<Long> list = lists.get(listIndex);
+            List<Long> unread = list.subList(Math.min(start, list.size()), list.size());
+            int count = Math.min(unread.size(), remainingCount);
+            resources.addAll(unread.subList(0, count));
+            next = count < unread.size() ? new Page.Cursor(start + count, listIndex) : null;
+            remainingCount -= count;
+            start = 0;
         }
-        return createPage(hasNextPage ? new Page.Cursor((int) end, 0) : null);
+        return new Page<>(rankResources(resources, scopes, owner -> true).rows(), next);
     }
 
     private void rankLimits(LimitScope scope, int owner) {
@@ -118,13 +126,13 @@ final class LimitReport {
         }
     }
 
-    private Page<LedgerLimit> createPage(Page.@Nullable Cursor next) {
+    private Page<LedgerLimit> createPage() {
         return new Page<>(
                 mostUsed.stream()
                         .sorted(LEAST_USED_FIRST.reversed())
                         .map(usage -> describeLimit(usage.resource()))
                         .toList(),
-                next);
+                null);
     }
 
     private LedgerLimit describeLimit(long resource) {

@@ -1,12 +1,11 @@
 package io.tidemark.cli.desk;
 
 import java.io.PrintWriter;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -21,10 +20,7 @@ public final class Table {
 
         /** Shows an integer or a decimal string exactly, with thousands separators. */
         static Column createNumber(String field) {
-            return new Column(field, true, row -> {
-                var value = new BigDecimal(row.get(field).asString());
-                return String.format(Locale.ROOT, "%,." + value.scale() + "f", value);
-            });
+            return new Column(field, true, row -> groupThousands(row.get(field).asString()));
         }
     }
 
@@ -52,15 +48,34 @@ public final class Table {
                 .toList());
         rows.forEach(row -> lines.add(
                 columns.stream().map(column -> column.formatter().apply(row)).toList()));
-        String format = IntStream.range(0, columns.size())
-                .mapToObj(index -> {
-                    int width = lines.stream()
-                            .mapToInt(line -> line.get(index).length())
-                            .max()
-                            .orElseThrow();
-                    return (columns.get(index).isRightAligned() ? "%" : "%-") + width + "s";
-                })
-                .collect(Collectors.joining("  "));
-        lines.forEach(line -> output.println(format.formatted(line.toArray()).stripTrailing()));
+        int[] widths = IntStream.range(0, columns.size())
+                .map(index -> lines.stream()
+                        .mapToInt(line -> line.get(index).length())
+                        .max()
+                        .orElseThrow())
+                .toArray();
+        // Neither println, which flushes, nor a format string: they took half of the time for 150,000 rows.
+        lines.forEach(line -> output.write(alignCells(line, widths) + System.lineSeparator()));
+        output.flush();
+    }
+
+    private String alignCells(List<String> cells, int[] widths) {
+        var line = new StringJoiner("  ");
+        for (int index = 0; index < widths.length; index++) {
+            String cell = cells.get(index);
+            String padding = " ".repeat(widths[index] - cell.length());
+            line.add(columns.get(index).isRightAligned() ? padding + cell : cell + padding);
+        }
+        return line.toString().stripTrailing();
+    }
+
+    private static String groupThousands(String decimal) {
+        var text = new StringBuilder(decimal);
+        int firstDigit = decimal.startsWith("-") ? 1 : 0;
+        int end = decimal.contains(".") ? decimal.indexOf('.') : decimal.length();
+        for (int index = end - 3; index > firstDigit; index -= 3) {
+            text.insert(index, ',');
+        }
+        return text.toString();
     }
 }

@@ -6,11 +6,13 @@ import com.sun.net.httpserver.HttpServer;
 
 /** Serves the query that precedes each change, for tests that script the change's response. */
 final class LedgerTimeStub {
+    static final long TIME_NS = 3_600_000_000_000L;
+
     private LedgerTimeStub() {}
 
     static void addTo(HttpServer node) {
         node.createContext("/api/v1/ledger-time", exchange -> {
-            byte[] body = "{\"ledger_time\": \"1\"}".getBytes(UTF_8);
+            byte[] body = "{\"ledger_time\": \"%d\"}".formatted(TIME_NS).getBytes(UTF_8);
             exchange.sendResponseHeaders(200, body.length);
             exchange.getResponseBody().write(body);
             exchange.close();

@@ -1,6 +1,7 @@
 package io.tidemark.client.desk;
 
 import io.tidemark.client.AdminCaller;
+import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.ArchivePage;
 import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.ExchangeInfo;
@@ -11,6 +12,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Statement;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,8 +82,7 @@ public sealed class MemberQueries permits RiskDesk {
     /** Like {@link #readOrderPage}, but it skips and names the gateways that are unreachable. */
     public PartialPage<GatewayQuery.OpenOrder> readPartialOrderPage(
             String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
-        return calls.readPage(
-                listGateways(member, account), cursor, start -> new GatewayQuery.ListOrders(member, account, start));
+        return readGatewayPage(member, account, cursor, start -> new GatewayQuery.ListOrders(member, account, start));
     }
 
     /** Reads one page of {@link #listPositions}. */
@@ -93,8 +94,8 @@ public sealed class MemberQueries permits RiskDesk {
     /** Like {@link #readPositionPage}, but it skips and names the gateways that are unreachable. */
     public PartialPage<GatewayQuery.AccountPosition> readPartialPositionPage(
             String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
-        return calls.readPage(
-                listGateways(member, account), cursor, start -> new GatewayQuery.ListPositions(member, account, start));
+        return readGatewayPage(
+                member, account, cursor, start -> new GatewayQuery.ListPositions(member, account, start));
     }
 
     /** Returns the statement of a settled day. The current day is {@link ExchangeInfo#tradingDay}. */
@@ -105,6 +106,27 @@ public sealed class MemberQueries permits RiskDesk {
     /** Reads one page of a member's archived fills, transfers, account profits or settled positions. */
     public <T> ArchivePage<T> readArchivePage(ArchiveQuery<T> query) throws IOException {
         return calls.callGroup(findShardGroup(query.selection().member()), query);
+    }
+
+    /** Locating a member scans all accounts, so a page that continues within a gateway does without it. */
+    private <T> PartialPage<T> readGatewayPage(
+            String member,
+            @Nullable String account,
+            ClusterPage.Cursor cursor,
+            Function<Page.Cursor, AdminRequest<Page<T>>> queryAt)
+            throws IOException {
+        if (cursor.start().equals(Page.Cursor.START)
+                || cursor.group() >= calls.getLayout().gatewayCount()) {
+            return calls.readPage(listGateways(member, account), cursor, queryAt);
+        }
+        PartialPage<T> page = calls.readPage(IntStream.of(cursor.group()), cursor, queryAt);
+        if (page.nextCursor() != null) {
+            return page;
+        }
+        boolean hasLaterGateway = listGateways(member, account).anyMatch(gateway -> gateway > cursor.group());
+        String nextCursor =
+                hasLaterGateway ? new ClusterPage.Cursor(cursor.group() + 1, Page.Cursor.START).formatText() : null;
+        return new PartialPage<>(page.rows(), nextCursor, page.unreachableGroups());
     }
 
     private int findShardGroup(String member) throws IOException {

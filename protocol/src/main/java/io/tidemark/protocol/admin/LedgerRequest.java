@@ -131,7 +131,7 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
 
     /**
      * Lists the position limits whose held lots are the largest fraction of the limit. Null selects any. Without an
-     * {@code id}, each page has the first {@code maxCount} of one range of members or groups, and the caller merges them.
+     * {@code id}, each page has the first {@code maxCount} of one range of the limits in use, and the caller merges them. A limit can be on several pages.
      *
      * @param resources if not null, only the limits with these escrow ids are listed, also if no lots are held
      */
