@@ -8,13 +8,15 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongHashSet;
 
 /**
  * The clients whose orders are cancelled when their session ends. A leader that dies cannot log the end of its sessions,
- * so at a leader change each client has a grace period in which to connect again. It is longer for a client that notices a paused leader only by missing heartbeats. The leader's connection limit bounds
+ * so at a leader change each client has a grace period in which to connect again. The leader's connection limit bounds
  * the table.
  */
 final class CancelOnDisconnect {
@@ -26,10 +28,9 @@ final class CancelOnDisconnect {
     private final OrderTable orders;
     private final Cancellations cancellations;
 
-    /** Each with the time that it may need to notice a lost leader. */
-    private final Map<Long, Long> connectedClients = new TreeMap<>();
+    private final Set<Long> connectedClients = new TreeSet<>();
 
-    /** The same for the clients that were connected to an earlier leader, less the time that the leaders since then have waited. */
+    /** The clients that were connected to an earlier leader, each with the end of its grace period relative to {@link #graceEndNs}. */
     private final Map<Long, Long> missingClients = new TreeMap<>();
 
     /** The clients whose orders the next scan cancels, each with {@link OrderTable#getKeyBound} at its disconnect. */
@@ -57,17 +58,17 @@ final class CancelOnDisconnect {
         return !mixedClientIds.isEmpty() && mixedClientIds.contains(KeyedHash.mixValue(clientId));
     }
 
-    void onConnected(long clientId, long detectionTimeNs, boolean mayHaveOrders) {
+    void onConnected(long clientId, boolean mayHaveOrders) {
         if (mayHaveOrders && !isEnabled(clientId) && !keyBoundsByClient.containsKey(clientId)) {
             cancellations.enableCancelOnDisconnect(clientId);
         }
         missingClients.remove(clientId);
-        connectedClients.put(clientId, detectionTimeNs);
+        connectedClients.add(clientId);
         mixedClientIds.add(KeyedHash.mixValue(clientId));
     }
 
     void onDisconnected(long clientId) {
-        if (connectedClients.remove(clientId) != null || missingClients.remove(clientId) != null) {
+        if (connectedClients.remove(clientId) || missingClients.remove(clientId) != null) {
             scheduleCancels(clientId);
         }
     }
@@ -75,8 +76,8 @@ final class CancelOnDisconnect {
     /** The grace period of a client that is still missing continues, without the time in which the group had no leader. */
     void onLeaderChange(long nowNs) {
         long waitedNs = Math.max(0, lastWaitTimeNs - (graceEndNs - GRACE_PERIOD_NS));
-        missingClients.replaceAll((clientId, extraTimeNs) -> extraTimeNs - waitedNs);
-        missingClients.putAll(connectedClients);
+        missingClients.replaceAll((clientId, offsetNs) -> offsetNs - waitedNs);
+        connectedClients.forEach(clientId -> missingClients.put(clientId, 0L));
         connectedClients.clear();
         graceEndNs = nowNs + GRACE_PERIOD_NS;
         nextExpiryNs = graceEndNs + missingClients.values().stream().reduce(0L, Math::min);
@@ -109,12 +110,11 @@ final class CancelOnDisconnect {
             output.writeLong(entry.getKey());
             output.writeLong(entry.getValue());
         });
-        for (Map<Long, Long> clients : List.of(connectedClients, missingClients)) {
-            Snapshots.writeEach(
-                    output,
-                    clients.entrySet(),
-                    entry -> Snapshots.writeLongs(output, entry.getKey(), entry.getValue()));
-        }
+        Snapshots.writeEach(output, connectedClients, output::writeLong);
+        Snapshots.writeEach(
+                output,
+                missingClients.entrySet(),
+                entry -> Snapshots.writeLongs(output, entry.getKey(), entry.getValue()));
         Snapshots.writeLongs(output, nextExpiryNs, lastWaitTimeNs);
     }
 
@@ -122,9 +122,10 @@ final class CancelOnDisconnect {
         graceEndNs = input.readLong();
         nextScanTimeNs = input.readLong();
         Snapshots.readEach(input, () -> keyBoundsByClient.put(input.readLong(), input.readLong()));
-        for (Map<Long, Long> clients : List.of(connectedClients, missingClients)) {
-            Snapshots.readEach(input, () -> clients.put(input.readLong(), input.readLong()));
-            clients.keySet().forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
+        Snapshots.readEach(input, () -> connectedClients.add(input.readLong()));
+        Snapshots.readEach(input, () -> missingClients.put(input.readLong(), input.readLong()));
+        for (Set<Long> clients : List.of(connectedClients, missingClients.keySet())) {
+            clients.forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
         }
         nextExpiryNs = input.readLong();
         if (Snapshots.getVersion(input) >= 4) {

@@ -36,7 +36,7 @@ final class FixDispatcher {
                                 cancel.contract(),
                                 cancel.side()));
             } else if (action instanceof FixAction.ConnectClient connect) {
-                cancelOnDisconnect.onConnected(connect.clientId(), connect.detectionTimeNs(), connect.hasOrders());
+                cancelOnDisconnect.onConnected(connect.clientId(), connect.hasOrders());
             } else {
                 cancelOnDisconnect.onDisconnected(((FixAction.DisconnectClient) action).clientId());
             }

@@ -556,7 +556,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         if (deduplicator.claimClientId(command.clientId(), command.member())) {
             cancelOnDisconnect.onConnected(
                     command.clientId(),
-                    /* detectionTimeNs= */ 0,
                     /* mayHaveOrders= */ getNextRequestId(command.clientId()) != command.clientId());
         }
     }

@@ -29,11 +29,11 @@ class FixDeliveryTest extends GatewayFixture {
     }
 
     @Test
-    void clientThatHasNotRestartedGetsTheFillAtTheNumberThatItExpects() {
-        FixTestConnection refusing = sendLowLogonOfANewDay();
-        refusing.sendMessage("5", "58=MsgSeqNum too low, expecting 5 but received 1|");
+    void clientWhoseLogonWasTooLowGetsTheFillBehindItsNextLogon() {
+        FixTestConnection refused = sendLowLogonOfANewDay();
+        refused.expectMessages("35=5|34=6");
 
-        refusing.reconnect().sendLogon("").expectMessages("35=A|34=5", "34=6|150=F", "35=2");
+        refused.reconnect().sendLogon("").expectMessages("35=A|34=7", "34=8|150=F");
     }
 
     /** QuickFIX C++ restarts before the gateway's midnight, and counts the Logout of each refused Logon. */
@@ -54,29 +54,25 @@ class FixDeliveryTest extends GatewayFixture {
         fillOrder(-2, 1, 100);
         nowNs += Duration.ofDays(1).toNanos();
 
-        early = early.reconnect().sendLogon("");
-        early.sendMessage("5", "58=MsgSeqNum too low, expecting 4 but received 1|");
+        early.reconnect().sendLogon("").expectMessages("35=5");
 
-        early.reconnect().sendLogon("").expectMessages("35=A|34=5", "150=F", "35=2");
+        new FixTestConnection(this, OTHER_MEMBER, "EARLY").sendLogon("141=Y|").expectMessages("35=A|34=1", "150=F");
     }
 
     @Test
     void fillMovesBehindEachLogonUntilTheClientAcceptsOne() {
-        FixTestConnection refusing = sendLowLogonOfANewDay();
-        refusing.disconnect();
+        FixTestConnection interrupted = sendLowLogonOfANewDay().reconnect().sendLogon("");
+        interrupted.disconnect();
 
-        refusing.reconnect().sendLogon("").expectMessages("35=A|34=4", "34=5|97=Y|150=F", "35=2");
+        interrupted.reconnect().sendLogon("").expectMessages("35=A|34=9", "34=10|97=Y|150=F");
     }
 
     @Test
-    void dailyRestartFollowsARestartThatTheClientRefused() {
-        FixTestConnection refusing = sendLowLogonOfANewDay();
-        refusing.sendMessage("5", "58=MsgSeqNum too low, expecting 5 but received 1|");
-        FixTestConnection next = refusing.reconnect().sendLogon("");
-        next.sendGapFill(1, next.nextSeqNum);
-        next.completeLogout();
+    void clientThatRefusedALogonGetsTheFillAtTheNumberThatItExpects() {
+        FixTestConnection refusing = trader.reconnect().logOn("");
+        refusing.sendMessage("5", "58=MsgSeqNum too low, expecting 20 but received 6|");
 
-        new FixTestConnection(this, MEMBER, "TRADER").sendLogon("").expectMessages("35=A|34=1");
+        refusing.reconnect().sendLogon("").expectMessages("35=A|34=20", "34=21|150=F");
     }
 
     @Test

@@ -32,6 +32,71 @@ class FixOrderEntryTest extends GatewayFixture {
                 "17=ACCOUNT:5|150=4|39=4|11=c|41=b|151=0|14=3|58=cancel_requested");
     }
 
+    /** B526. */
+    @Test
+    void reportsReturnTheRoutingFieldsOfTheirRequestOrOrder() {
+        FixTestConnection dropCopy = new FixTestConnection(this, MEMBER, "COPY").logOn("9406=Y|");
+        String terms = "|1=ACCOUNT|55=MINI|54=1|40=2|38=5|44=100|";
+        trader.sendMessage("D", "115=FUND1|50=ANN|57=DESK|142=US|11=a" + terms);
+        trader.sendMessage("D", "115=FUND2|11=a" + terms);
+        trader.sendMessage("D", "115=FUND3|11=x|59=1" + terms);
+        trader.sendMessage("G", "11=b|41=a" + terms.replace("38=5", "38=4"));
+        runEngine();
+        fillOrder(-1, 1, 100);
+        trader.sendMessage("H", "50=BOB|11=b|55=MINI|54=1|");
+        trader.sendMessage("F", "50=EVE|11=c|41=b|55=MINI|54=1|");
+        runEngine();
+        trader.sendMessage("F", "50=JOE|11=d|41=unknown|55=MINI|54=1|");
+        trader.sendMessage("q", "50=KIM|11=e|530=7|");
+        runEngine();
+
+        String orderFields = "128=FUND1|57=ANN|50=DESK|143=US|";
+        assertThat(trader.readMessages())
+                .map(message -> message.replaceFirst("^35=(.)\\|34=\\d+\\|(.*?)\\b(37|11)=.*", "$1 $2"))
+                .containsExactly(
+                        "8 " + orderFields,
+                        "8 128=FUND2|",
+                        "8 128=FUND3|",
+                        "8 " + orderFields,
+                        "8 " + orderFields,
+                        "8 57=BOB|",
+                        "8 57=EVE|",
+                        "9 57=JOE|",
+                        "r 57=KIM|");
+        assertThat(dropCopy.readMessages()).hasSize(6).allMatch(message -> message.matches("35=8\\|34=\\d+\\|37=.*"));
+    }
+
+    @Test
+    void logonResponseReturnsTheRoutingFields() {
+        var connection = new FixTestConnection(this, MEMBER, "OTHER");
+
+        connection.sendLogon("50=ANN|").expectMessages("35=A|57=ANN");
+    }
+
+    @Test
+    void orderWithLongRoutingFieldsIsRejected() {
+        String id = "x".repeat(64);
+
+        trader.sendMessage("D", "115=%1$s|116=%1$s|50=%1$s|11=a|1=ACCOUNT|55=MINI|54=1|40=1|38=1|".formatted(id));
+
+        trader.expectMessages("35=3|371=50|128=" + id + "|129=" + id + "|57=" + id);
+    }
+
+    /** B531. */
+    @Test
+    void rejectNamesTheGatewayOnlyOfAnOwnAccount() {
+        FixTestConnection other = new FixTestConnection(this, OTHER_MEMBER, "OTHER").logOn("");
+        String order = "11=a|1=REMOTE_ACCOUNT|55=MINI|54=1|40=1|38=1|";
+
+        trader.sendMessage("D", order);
+        trader.sendMessage("q", "11=b|530=7|1=REMOTE_ACCOUNT|");
+        other.sendMessage("D", order);
+
+        String text = "|58=account REMOTE_ACCOUNT is on gateway-1, so send its requests to that gateway's FIX port";
+        trader.expectMessages("150=8|103=15" + text, "35=r|531=0" + text);
+        other.expectMessages("150=8|103=15|58=unknown_account");
+    }
+
     @Test
     void cancelPassesTheLimitOfUnansweredRequests() {
         // This test's own fixture would spend minutes on the final responses to all replaces.
@@ -362,7 +427,7 @@ class FixOrderEntryTest extends GatewayFixture {
             new FixTestConnection(this, MEMBER, "S" + index).logOn("").disconnect();
         }
 
-        FixTestConnection returned = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
+        FixTestConnection returned = new FixTestConnection(this, MEMBER, "TRADER").logOn("141=Y|");
         returned.sendMessage("D", "97=Y|11=a|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|");
 
         returned.sendOrder("a", 1, "100");

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A resent request is applied if it is new, ignored if it has been answered, and refused if that is unknown. */
 class FixResentRequestTest extends GatewayFixture {
@@ -171,188 +170,94 @@ class FixResentRequestTest extends GatewayFixture {
         assertThat(next.resendRanges).hasSize(2).allMatch(range -> range.startsWith("5-"));
     }
 
+    /** B511. All timestamps are equal, as they are within a second for a client that writes no fraction. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 1})
-    void orderBeforeTheResendRequestOfARestartIsAppliedOnceLikeTheQueuedOne(int lostCount) {
+    @ValueSource(strings = {"D|11=a" + TERMS, "F|11=a|41=b|55=MINI|54=1|", "H|11=b|55=MINI|54=1|"})
+    void resentRequestWithTheTimeOfAnAppliedOneAndAKnownIdGetsAResponse(String request) {
+        settleDay();
+        FixTestConnection previous = trader.reconnect().logOn("");
+        String time = previous.formatTime(0);
+        previous.sendOrder("b", 1, "100");
+        advanceTime(Duration.ofSeconds(30));
+        previous.answerTestRequests();
+        long lostSeqNum = previous.nextSeqNum++;
+        nowNs += Duration.ofSeconds(6).toNanos();
+        applyEntry(Gateway::onLeaderChange);
+
+        FixTestConnection next = previous.reconnect().sendLogon("");
+        next.nextSeqNum = lostSeqNum;
+        next.sendMessage(request.substring(0, 1), "43=Y|122=" + time + "|" + request.substring(2));
+
+        next.expectMessages("35=A", "35=2", "35=j|45=" + lostSeqNum);
+    }
+
+    /** B290 and B341: no request is applied after one with a higher number. */
+    @ParameterizedTest
+    @CsvSource({"0, D|11=early" + TERMS, "1, D|11=early" + TERMS, "0, F|11=early|41=queued|55=MINI|54=1|", "0, q|11=early|530=7|"})
+    void restartWithoutTheFlagAtOrAboveTheExpectedNumberGetsANoticeAndRewindsNothing(
+            int lostCount, String earlyRequest) {
         settleDay();
         String queueTime = trader.formatTime(0);
-        advanceTime(Duration.ofMillis(1));
+        long expectedSeqNum = trader.nextSeqNum;
         trader.nextSeqNum += lostCount;
-        long logonSeqNum = trader.nextSeqNum;
-
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.sendOrder("early", 1, "100");
-        next.sendMessage("2", "7=1|16=0|");
-        next.resendOrder(1, "queued", queueTime);
-        next.sendGapFill(2, logonSeqNum + 1);
-        next.resendOrder(logonSeqNum + 1, "early", next.formatTime(0));
-        next.sendGapFill(logonSeqNum + 2, logonSeqNum + 3);
-        next.sendOrder("last", 1, "100");
-
-        assertThat(next.readMessages())
-                .filteredOn(message -> message.matches("35=[83j]\\|.*"))
-                .hasSize(3)
-                .allMatch(message -> message.contains("|150=0|"));
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1, false", "300, false", "1, true"})
-    void queuedOrderIsAppliedAlthoughTheFirstConnectionOfTheRestartAppliedALaterOne(
-            int queuedSeconds, boolean settlesBetweenConnections) {
-        settleDay();
-        String queueTime = trader.formatTime(0);
-        advanceTime(Duration.ofSeconds(queuedSeconds));
-        runLedger();
-        FixTestConnection interrupted = trader.reconnect().sendLogon("");
-        long earlySeqNum = interrupted.nextSeqNum;
-        String earlyTime = interrupted.formatTime(0);
-        interrupted.sendOrder("early", 1, "100");
-        interrupted.disconnect();
-        if (settlesBetweenConnections) {
-            settleDay();
-        }
-
-        FixTestConnection next = interrupted.reconnect().sendLogon("");
-        next.sendMessage("2", "7=1|16=0|");
-        next.resendOrder(1, "queued", queueTime);
-        next.sendGapFill(2, earlySeqNum);
-        next.resendOrder(earlySeqNum, "early", earlyTime);
-        next.sendGapFill(earlySeqNum + 1, next.nextSeqNum);
-        next.sendOrder("last", 1, "100");
-
-        expectOnlyAccepts(next, "queued", "last");
-    }
-
-    /** The Logon has the expected number, so the gateway learns of the restart only after it has applied the early request. */
-    @ParameterizedTest
-    @ValueSource(strings = {"F|11=early|41=queued|55=MINI|54=1|", "G|11=early|41=queued" + TERMS, "q|11=early|530=7|"})
-    void queuedOrderIsRefusedIfItsCancelHasOvertakenIt(String earlyRequest) {
-        settleDay();
-        String queueTime = trader.formatTime(0);
         FixTestConnection next = trader.reconnect().sendLogon("");
         next.sendMessage(earlyRequest.substring(0, 1), earlyRequest.substring(2));
         next.sendMessage("2", "7=1|16=0|");
-        next.readMessages();
+        next.sendGapFill(expectedSeqNum, expectedSeqNum + 1);
 
+        assertThat(next.readMessages())
+                .anyMatch(message -> message.contains("|148=sequence_continued|"))
+                .noneMatch(message -> message.matches("35=2\\|.*\\|7=1\\|.*"))
+                .filteredOn(message -> message.contains("|11=early|"))
+                .hasSize(1);
         next.resendOrder(1, "queued", queueTime);
-        next.sendGapFill(2, next.nextSeqNum);
-        next.sendOrder("last", 1, "100");
-
-        next.expectMessages("35=j|379=queued", "150=0|11=last");
+        next.expectMessages();
     }
 
+    /** B290 and B341, for a client that states its restart. The Logon with the flag is applied, but its response is lost. */
     @Test
-    void queuedCancelLeavesTheLaterQueuedOrdersRefused() {
+    void requestsThatWereQueuedBehindAResetPrecedeAnEarlyCancel() {
         settleDay();
-        String queueTime = trader.formatTime(0);
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.sendMessage("F", "11=early|41=queued|55=MINI|54=1|");
-        next.sendMessage("2", "7=1|16=0|");
-        next.readMessages();
-
-        next.nextSeqNum = 1;
-        next.sendMessage("F", "43=Y|122=" + queueTime + "|11=first|41=unknown|55=MINI|54=1|");
-        next.resendOrder(2, "queued", queueTime);
-
-        next.expectMessages("35=9|11=first", "35=j|379=queued");
-    }
-
-    @Test
-    void queuedReplaceIsRefusedIfItsCancelHasOvertakenIt() {
-        settleDay();
-        String queueTime = trader.formatTime(0);
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.sendMessage("F", "11=early|41=queued|55=MINI|54=1|");
-        next.sendMessage("2", "7=1|16=0|");
-        next.readMessages();
-
-        next.nextSeqNum = 1;
-        next.sendMessage("G", "43=Y|122=" + queueTime + "|11=queued|41=a" + TERMS);
-
-        next.expectMessages("35=j|379=queued");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "B341: a cancel that names a queued replace, and overtakes it, is rejected and leaves the order live",
-            withExceptions = AssertionError.class)
-    void cancelThatOvertakesAQueuedReplaceIsNotRejected() {
-        settleDay();
-        FixTestConnection previous = trader.reconnect().sendLogon("");
-        previous.sendOrder("live", 1, "100");
-        previous.disconnect();
-        advanceTime(Duration.ofMillis(1));
-        String queueTime = previous.formatTime(0);
-
-        FixTestConnection next = previous.reconnect().sendLogon("");
-        next.sendMessage("F", "11=early|41=queued|55=MINI|54=1|");
-        next.sendMessage("2", "7=1|16=0|");
-        next.nextSeqNum = 1;
-        next.sendMessage("G", "43=Y|122=" + queueTime + "|11=queued|41=live" + TERMS);
-
-        assertThat(next.readMessages()).noneMatch(message -> message.startsWith("35=9|"));
-    }
-
-    @Test
-    void massCancelOfTheOldSequenceRefusesNoQueuedOrder() {
-        FixTestConnection previous = trader.reconnect().sendLogon("");
-        previous.sendMessage("q", "11=all|530=7|");
-        previous.disconnect();
-        advanceTime(Duration.ofMillis(1));
-        settleDay();
-
-        FixTestConnection next = previous.reconnect().sendLogon("");
-        next.sendMessage("2", "7=1|16=0|");
-        next.resendOrder(1, "queued", next.formatTime(0));
-
-        expectOnlyAccepts(next, "queued");
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "B290: an order behind a restart's Logon with the expected number precedes the queued orders",
-            withExceptions = AssertionError.class)
-    void restartAtTheExpectedNumberAppliesAnEarlyOrderAfterTheQueuedOne() {
-        settleDay();
-        String time = trader.formatTime(0);
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        long earlySeqNum = next.nextSeqNum;
-
-        next.sendOrder("early", 1, "100");
-        next.sendMessage("2", "7=1|16=0|");
-        next.resendOrder(1, "queued", time);
-        next.sendGapFill(2, earlySeqNum);
-        next.resendOrder(earlySeqNum, "early", time);
-
-        expectOnlyAccepts(next, "queued", "early");
-    }
-
-    /** All orders have the same time, so only their numbers tell which were applied. */
-    @Test
-    void restartThatIsInterruptedDuringItsResendAppliesEachOrderOnce() {
-        settleDay();
-        String queueTime = trader.formatTime(0);
-        FixTestConnection interrupted = trader.reconnect().sendLogon("");
-        long earlySeqNum = interrupted.nextSeqNum;
-        interrupted.sendMessage("D", "11=unsupported|59=1" + TERMS);
-        interrupted.sendMessage("2", "7=1|16=0|");
-        interrupted.resendOrder(1, "first", queueTime);
+        FixTestConnection interrupted = new FixTestConnection(this, MEMBER, "TRADER").logOn("141=Y|");
         interrupted.disconnect();
+        String queueTime = interrupted.formatTime(0);
+        interrupted.nextSeqNum = 4;
 
         FixTestConnection next = interrupted.reconnect().sendLogon("");
-        next.sendMessage("2", "7=1|16=0|");
-        next.resendOrder(1, "first", queueTime);
-        next.resendOrder(2, "second", queueTime);
-        next.sendGapFill(3, earlySeqNum);
-        next.resendOrder(earlySeqNum, "unsupported", queueTime);
-        next.sendGapFill(earlySeqNum + 1, next.nextSeqNum);
-        next.sendOrder("last", 1, "100");
+        next.sendMessage("F", "11=early|41=replace|55=MINI|54=1|");
+        next.resendOrder(2, "queued", queueTime);
+        next.nextSeqNum = 3;
+        next.sendMessage("G", "43=Y|122=" + queueTime + "|11=replace|41=queued" + TERMS.replace("38=1", "38=2"));
+        runLedger();
+        runEngine();
 
-        expectOnlyAccepts(next, "second", "last");
+        next.expectMessages("35=A", "35=2|7=2", "150=0|11=queued", "150=5|11=replace", "150=4|11=early");
     }
 
-    /** The client has lost only its inbound number. Beyond 16 connections the gateway keeps just the time. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 4})
+    void lowLogonOfANewDayIsRefusedAndRequestsNothing(int seqNum) {
+        settleDay();
+        trader.nextSeqNum = seqNum;
+
+        trader.reconnect().sendLogon("").expectMessages("35=5");
+    }
+
+    /** The Logon is that of a connection which the client abandoned before its first order. */
+    @Test
+    void delayedResetRepeatsNoOrderOfTheNewerSequence() {
+        settleDay();
+        var delayed = new FixTestConnection(this, MEMBER, "TRADER");
+        delayed.clockOffsetSeconds = -1;
+        delayed.logOn("141=Y|").disconnect();
+
+        FixTestConnection next = trader.reconnect().sendLogon("");
+        next.resendOrder(2, "a", firstOrderTime);
+
+        next.expectMessages("35=A", "35=2|7=2", "35=j|379=a");
+    }
+
+    /** The client has lost only its inbound number. */
     @ParameterizedTest
     @ValueSource(ints = {1, 40})
     void clientThatHasNotRestartedRepeatsNoUnconfirmedOrderOfAnEarlierDay(int connectionCount) {
@@ -386,77 +291,6 @@ class FixResentRequestTest extends GatewayFixture {
     }
 
     @Test
-    void confirmationDuringAResendLetsNoLaterOrderApplyTwice() {
-        settleDay();
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        long earlySeqNum = next.nextSeqNum;
-        next.sendMessage("D", "11=unsupported|59=1" + TERMS);
-        next.sendMessage("2", "7=1|16=0|");
-        String testRequestId = next.readMessages().stream()
-                .filter(message -> message.startsWith("35=1|"))
-                .map(message -> message.replaceAll(".*\\|112=(\\d+)\\|.*", "$1"))
-                .findAny()
-                .orElseThrow();
-        next.nextSeqNum = 1;
-
-        next.sendMessage("0", "112=" + testRequestId + "|");
-        next.sendGapFill(2, earlySeqNum);
-        next.resendOrder(earlySeqNum, "unsupported", next.formatTime(0));
-
-        next.expectMessages("35=j|379=unsupported");
-    }
-
-    @Test
-    void dailyRestartAppliesAnOrderFromTheSecondOfItsLogout() {
-        settleDay();
-        trader.nextSeqNum = 2;
-
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.resendOrder(1, "queued", next.formatTime(0));
-
-        next.expectMessages("35=A|34=1", "35=2|7=1", "150=0|11=queued");
-    }
-
-    @Test
-    void answeredOrderGetsNoSecondResponseAfterALowLogon() {
-        settleDay();
-        trader.nextSeqNum--;
-
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.sendGapFill(1, 2);
-        next.resendOrder(2, "a", firstOrderTime);
-
-        next.expectMessages("35=A|34=1", "35=2|7=1");
-    }
-
-    @Test
-    void restartBeyondTheExpectedNumberAppliesAllQueuedOrdersInOrder() {
-        settleDay();
-        long expectedSeqNum = trader.nextSeqNum++;
-
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.sendMessage("2", "7=1|16=0|");
-        next.resendOrder(expectedSeqNum, "second", next.formatTime(0));
-        next.expectMessages("35=A", "35=2|7=" + expectedSeqNum, "35=1", "35=2|7=1");
-        next.resendOrder(1, "first", next.formatTime(0));
-        next.sendGapFill(2, expectedSeqNum);
-        next.sendOrder("third", 1, "100");
-
-        next.expectMessages("150=0|11=first", "150=0|11=second", "150=0|11=third");
-    }
-
-    @Test
-    void restartAtTheExpectedNumberAppliesTheQueuedOrder() {
-        settleDay();
-
-        FixTestConnection next = trader.reconnect().sendLogon("");
-        next.sendMessage("2", "7=1|16=0|");
-        next.resendOrder(1, "queued", next.formatTime(0));
-
-        next.expectMessages("35=A", "35=1", "35=2|7=1", "150=0|11=queued");
-    }
-
-    @Test
     void resendRequestIsRepeatedWithoutProgress() {
         trader.nextSeqNum++;
         FixTestConnection next = trader.reconnect().sendLogon("");
@@ -470,16 +304,6 @@ class FixResentRequestTest extends GatewayFixture {
         assertThat(next.readMessages())
                 .filteredOn(message -> message.startsWith("35=2|"))
                 .hasSize(1);
-    }
-
-    @Test
-    void delayedLogonDoesNotResetANewerSequence() {
-        var delayed = new FixTestConnection(this, MEMBER, "TRADER");
-        delayed.clockOffsetSeconds = -1;
-
-        delayed.sendLogon("141=Y|").expectMessages("35=5");
-
-        trader.reconnect().sendLogon("").expectMessages("35=A|34=7");
     }
 
     @Test

@@ -6,6 +6,8 @@ import io.tidemark.protocol.wire.CloseDayEncoder;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FixSequenceResetTest extends GatewayFixture {
     private final FixTestConnection trader = new FixTestConnection(this, MEMBER, "TRADER").logOn("");
@@ -57,34 +59,45 @@ class FixSequenceResetTest extends GatewayFixture {
         logOnFromOne("141=Y|").expectMessages("35=A", "97=Y|150=0");
     }
 
-    @Test
-    void numberOneResetsWithoutTheFlagOnlyOnANewDay() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void lowLogonOfANewDayGetsALogoutThatNamesTheFlag(int seqNum) {
         trader.completeLogout();
-        logOnFromOne("").expectMessages("35=5|58=MsgSeqNum too low, expecting 5 but received 1");
         fillOrder(-1, 1, 100);
-
         sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
+        trader.nextSeqNum = seqNum;
 
-        logOnFromOne("").expectMessages("35=A|34=1", "34=2|150=F");
+        trader.reconnect()
+                .sendLogon("")
+                .expectMessages("35=5|58=MsgSeqNum too low, expecting 5 but received " + seqNum
+                        + ". Only a Logon with ResetSeqNumFlag=Y restarts the sequence");
+
+        assertThat(logOnFromOne("141=Y|").readMessages())
+                .satisfiesExactly(
+                        logon -> assertThat(logon).contains("35=A|34=1|"),
+                        fill -> assertThat(fill).contains("|34=2|", "|150=F|").doesNotContain("|97="));
+    }
+
+    /** B525. */
+    @Test
+    void standbyMayResetAlthoughThePrimarysClockWasAhead() {
+        trader.clockOffsetSeconds = 60;
+        trader.completeLogout();
+
+        FixTestConnection standby = logOnFromOne("141=Y|");
+        standby.sendOrder("b", 1, "100");
+
+        standby.expectMessages("35=A|34=1|141=Y", "150=0|11=b");
     }
 
     @Test
-    void lowLogonOfANewDayResetsAlthoughNumberOneWasLost() {
-        trader.completeLogout();
-        fillOrder(-1, 1, 100);
-        sendFromShard(new CloseDayEncoder(), message -> message.tradingDay(1));
-        advanceTime(Duration.ofSeconds(2));
-        trader.nextSeqNum = 3;
+    void delayedResetHidesNoReportFromAClientThatContinuesItsSequence() {
+        trader.disconnect();
+        var delayed = new FixTestConnection(this, MEMBER, "TRADER");
+        delayed.clockOffsetSeconds = -1;
+        delayed.sendLogon("141=Y|").disconnect();
 
-        FixTestConnection next = trader.reconnect().sendLogon("");
-
-        assertThat(next.refusal).isNull();
-        next.expectMessages("35=A|34=1", "150=F", "35=2|7=1");
-        next.nextSeqNum = 1;
-        String terms = "|1=ACCOUNT|55=MINI|54=1|40=2|38=1|44=100|";
-        next.sendMessage("D", "43=Y|122=" + next.formatTime(-2) + "|11=old" + terms);
-        next.sendMessage("D", "43=Y|122=" + next.formatTime(0) + "|11=queued" + terms);
-        next.expectMessages("35=j|379=old", "150=0|11=queued");
+        trader.reconnect().sendLogon("").expectMessages("35=A|34=3", "97=Y|150=0", "35=2");
     }
 
     @Test
@@ -96,7 +109,6 @@ class FixSequenceResetTest extends GatewayFixture {
         FixTestConnection next = trader.reconnect().logOn("");
 
         next.sendMessage("2", "7=1|16=0|");
-        next.sendGapFill(1, next.nextSeqNum);
         next.answerTestRequests();
         next.sendMessage("2", "7=1|16=0|");
 
@@ -113,12 +125,13 @@ class FixSequenceResetTest extends GatewayFixture {
         trader.expectMessages("35=A|34=1|141=Y", "97=Y|150=0", "35=0|34=3|112=ping");
     }
 
+    /** QuickFIX C++ counts the Logout in place of message 2. */
     @Test
-    void refusedLogonGetsNoLogoutWhileAReportIsUnconfirmed() {
+    void unconfirmedReportFollowsTheLogonAfterARefusedOne() {
         trader.disconnect();
 
-        assertThat(logOnFromOne("").refusal).contains("MsgSeqNum too low");
-        trader.reconnect().sendLogon("").expectMessages("35=A|34=3");
+        logOnFromOne("").expectMessages("35=5|34=3");
+        trader.reconnect().sendLogon("").expectMessages("35=A|34=4", "34=5|97=Y|150=0");
     }
 
     @Test

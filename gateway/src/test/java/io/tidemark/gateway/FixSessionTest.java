@@ -162,7 +162,10 @@ class FixSessionTest extends GatewayFixture {
     void secondLogonOfASessionIsRefusedButAnotherMemberMayUseTheName() {
         trader.logOn("");
 
-        assertThat(trader.reconnect().sendLogon("").refusal).contains("already logged on");
+        String text = "|58=tag 49 names a session that is already logged on";
+
+        trader.reconnect().sendLogon("").expectMessages("35=3" + text);
+        new FixTestConnection(this, MEMBER, "TRADER").sendLogon("141=Y|").expectMessages("35=5|34=1" + text);
         new FixTestConnection(this, OTHER_MEMBER, "TRADER").logOn("");
         trader.expectMessages();
     }
@@ -173,8 +176,10 @@ class FixSessionTest extends GatewayFixture {
         IntStream.range(1, 16).forEach(index -> new FixTestConnection(this, MEMBER, "S" + index).logOn(""));
         trader.disconnect();
 
-        assertThat(new FixTestConnection(this, MEMBER, "NEW").sendLogon("").refusal)
-                .contains("session limit");
+        assertThat(new FixTestConnection(this, MEMBER, "NEW").sendLogon("").readMessages())
+                .singleElement()
+                .asString()
+                .contains("35=5|34=1|", "session limit");
         removeOrder(-1, Reason.EXPIRED);
         new FixTestConnection(this, MEMBER, "NEW").logOn("");
     }
@@ -219,11 +224,9 @@ class FixSessionTest extends GatewayFixture {
         skipEvents();
 
         applyEntry(Gateway::onLeaderChange);
-        FixTestConnection returned = trader.reconnect().logOn("8013=Y|");
-        // The grace period is 5 s and three heartbeat intervals.
-        advanceTime(Duration.ofSeconds(80));
-        returned.sendMessage("0", "");
-        advanceTime(Duration.ofSeconds(14));
+        trader.reconnect().logOn("8013=Y|");
+        // B512: the grace period does not depend on HeartBtInt.
+        advanceTime(Duration.ofSeconds(4));
         runEngine();
         expectEvents();
         advanceTime(Duration.ofSeconds(1));

@@ -34,6 +34,7 @@ final class FixTestConnection implements ConnectionListener {
     private final long id;
     private MessageStore store;
     private long nextReadSeqNum;
+    private final List<String> refusalMessages = new ArrayList<>();
 
     FixTestConnection(GatewayFixture fixture, int member, String senderCompId) {
         this.fixture = fixture;
@@ -139,8 +140,9 @@ final class FixTestConnection implements ConnectionListener {
 
     /** Returns the messages since the previous call. */
     List<String> readMessages() {
-        List<String> messages = new ArrayList<>();
-        for (; nextReadSeqNum < store.getNextSeqNum(); nextReadSeqNum++) {
+        List<String> messages = new ArrayList<>(refusalMessages);
+        refusalMessages.clear();
+        for (; store != null && nextReadSeqNum < store.getNextSeqNum(); nextReadSeqNum++) {
             var message = new StoredMessage();
             nextReadSeqNum = store.readNext(nextReadSeqNum, message);
             String body = ISO_8859_1.decode(message.getBody()).toString().replace('\1', '|');
@@ -176,6 +178,18 @@ final class FixTestConnection implements ConnectionListener {
     @Override
     public void onRefused(String text) {
         refusal = text;
+    }
+
+    @Override
+    public void onRefusedWithLogout(long seqNum, String cause) {
+        refusal = cause;
+        refusalMessages.add("35=5|34=" + seqNum + "|58=" + cause + "|");
+    }
+
+    @Override
+    public void onRefusedWithReject(String cause) {
+        refusal = cause;
+        refusalMessages.add("35=3|58=" + cause + "|");
     }
 
     @Override

@@ -14,6 +14,9 @@ final class ClOrdId implements CharSequence {
 
     long requestId;
 
+    /** The {@link RoutingFields} of the reports that name this id. */
+    String routing = RoutingFields.NONE;
+
     @Nullable
     FixOrder order;
 

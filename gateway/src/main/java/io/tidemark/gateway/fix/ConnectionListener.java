@@ -14,8 +14,17 @@ public interface ConnectionListener {
     /** One {@code FixInput} of the connection is being applied. */
     default void onInputApplied() {}
 
-    /** The logon is refused and has changed no session. The connection closes without a message. */
+    /** The connection closes without a further message. */
     default void onRefused(String cause) {}
+
+    /** The Logon is refused. The connection sends a Logout with {@code seqNum} and {@code cause}, and closes. */
+    default void onRefusedWithLogout(long seqNum, String cause) {}
+
+    /**
+     * The Logon is refused. The connection sends {@code cause} in a Reject that is marked as a duplicate of message 1, and closes. No
+     * engine counts that in place of a report.
+     */
+    default void onRefusedWithReject(String cause) {}
 
     /** The session has ended. The connection takes the rest of the store during the call, and closes. */
     default void onDetached() {}

@@ -125,17 +125,4 @@ final class Dictionary {
             default -> 0;
         };
     }
-
-    /** Returns the header field in which a response returns the third-party routing field {@code tag}, or 0. */
-    static int getReverseRoutingTag(int tag) {
-        return switch (tag) {
-            case FIX44Tags.OnBehalfOfCompID -> FIX44Tags.DeliverToCompID;
-            case FIX44Tags.OnBehalfOfSubID -> FIX44Tags.DeliverToSubID;
-            case FIX44Tags.OnBehalfOfLocationID -> FIX44Tags.DeliverToLocationID;
-            case FIX44Tags.DeliverToCompID -> FIX44Tags.OnBehalfOfCompID;
-            case FIX44Tags.DeliverToSubID -> FIX44Tags.OnBehalfOfSubID;
-            case FIX44Tags.DeliverToLocationID -> FIX44Tags.OnBehalfOfLocationID;
-            default -> 0;
-        };
-    }
 }

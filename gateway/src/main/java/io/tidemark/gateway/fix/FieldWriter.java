@@ -7,18 +7,26 @@ import java.nio.ByteBuffer;
 
 /** Encodes the fields of one message at a time, in the order in which they are added. */
 public final class FieldWriter {
+    public static final int MAX_VALUE_LENGTH = 256;
+
     private static final int MAX_FIELD_COUNT = 32;
-    private static final int MAX_VALUE_LENGTH = 256;
 
     private final FIXMessage message = new FIXMessage(MAX_FIELD_COUNT, MAX_VALUE_LENGTH + 1);
     private final ByteBuffer buffer = ByteBuffer.allocate(MessageStore.MAX_BODY_LENGTH);
     private final StringBuilder priceText = new StringBuilder();
     private final FIXTimestamp timestamp = new FIXTimestamp();
     private long timestampMs;
+    private String routing = RoutingFields.NONE;
 
     /** Discards the fields of the previous message. */
     public FieldWriter begin() {
         message.reset();
+        return setRouting(RoutingFields.NONE);
+    }
+
+    /** The encoded {@code routing} fields precede all others, and so continue the header. */
+    FieldWriter setRouting(String routing) {
+        this.routing = routing;
         return this;
     }
 
@@ -53,7 +61,11 @@ public final class FieldWriter {
 
     /** Returns the encoded fields. The buffer is valid until the next call. */
     public ByteBuffer encode() {
-        message.put(buffer.clear());
+        buffer.clear();
+        for (int index = 0; index < routing.length(); index++) {
+            buffer.put((byte) routing.charAt(index));
+        }
+        message.put(buffer);
         return buffer.flip();
     }
 }

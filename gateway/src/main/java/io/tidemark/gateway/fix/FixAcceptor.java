@@ -60,7 +60,7 @@ public final class FixAcceptor {
         reports = new Reports(gateway, sessions, sender);
         var accountNames = new AccountNames(lookup);
         var rejects = new Rejects(sender);
-        orderRequests = new OrderRequests(gateway, lookup, accountNames, reports, rejects, sessions.archive, actions);
+        orderRequests = new OrderRequests(gateway, lookup, accountNames, reports, rejects, sender.routingFields, sessions.archive, actions);
         eventRouter = new EventRouter(lookup, accountNames, reports);
         var resets = new SequenceResets(sender, sessions.archive);
         var resends = new Resends(resets, sender, connections);

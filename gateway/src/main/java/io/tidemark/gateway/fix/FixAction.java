@@ -34,8 +34,8 @@ public sealed interface FixAction {
         public static final int ALL = -1;
     }
 
-    /** Registers the client for cancel on disconnect. It may need {@code detectionTimeNs} to notice a lost leader. */
-    record ConnectClient(long clientId, long detectionTimeNs, boolean hasOrders) implements FixAction {}
+    /** Registers the client for cancel on disconnect. */
+    record ConnectClient(long clientId, boolean hasOrders) implements FixAction {}
 
     /** Cancels the client's orders if it is registered. */
     record DisconnectClient(long clientId) implements FixAction {}

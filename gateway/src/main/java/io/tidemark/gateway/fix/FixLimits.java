@@ -14,6 +14,7 @@ public final class FixLimits {
     public static final int GUARANTEED_SESSIONS_PER_MEMBER = 2;
 
     static final int MAX_ID_LENGTH = 64;
+    static final int MAX_ROUTING_LENGTH = 160;
     static final int MAX_HEARTBEAT_INTERVAL_SECONDS = 300;
     static final int MAX_CLOCK_SKEW_SECONDS = 120;
     static final long MAX_SEQ_NUM = Long.MAX_VALUE / 2;

@@ -106,6 +106,7 @@ final class FixOrder {
         output.writeLong(averagePrice);
         output.writeUTF(getClOrdId().toString());
         output.writeLong(getClOrdId().requestId);
+        output.writeUTF(getClOrdId().routing);
     }
 
     static FixOrder readSnapshot(DataInput input) throws IOException {
@@ -119,6 +120,7 @@ final class FixOrder {
         order.averagePrice = input.readLong();
         order.clOrdId = new ClOrdId().setText(input.readUTF());
         order.clOrdId.requestId = input.readLong();
+        order.clOrdId.routing = input.readUTF().intern();
         return order;
     }
 }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Numbers and stores the messages of all sessions, at the time of the current log entry. */
 final class FixSender {
+    final RoutingFields routingFields = new RoutingFields();
+
     private final FieldWriter body = new FieldWriter();
     private long logTimeNs;
     private long wallTimeMs;
@@ -32,6 +34,11 @@ final class FixSender {
 
     FieldWriter beginBody() {
         return body.begin();
+    }
+
+    /** Starts a body with the reversed routing fields of {@code message}. */
+    FieldWriter beginResponse(InboundMessage message) {
+        return beginBody().setRouting(routingFields.encodeReverse(message));
     }
 
     /** A session without a connection keeps the message for the resend that follows its next logon. */
@@ -88,6 +95,13 @@ final class FixSender {
         }
     }
 
+    FieldWriter createNews(String headline, String text) {
+        return beginBody()
+                .addText(FIX44Tags.Headline, headline)
+                .addInteger(FIX44Tags.NoLinesOfText, 1)
+                .addText(FIX44Tags.Text, text);
+    }
+
     /** Returns null if every report of the range is retained. */
     private @Nullable FieldWriter createGapNotice(MessageStore store, long firstSeqNum, long lastSeqNum) {
         long lastEvictedSeqNum = Math.min(lastSeqNum, store.getLastEvictedReportSeqNum());
@@ -95,11 +109,8 @@ final class FixSender {
             return null;
         }
         String exception = firstSeqNum > store.getLastEvictedFillSeqNum() ? ", except all of their fills" : "";
-        return beginBody()
-                .addText(FIX44Tags.Headline, "resend_gap")
-                .addInteger(FIX44Tags.NoLinesOfText, 1)
-                .addText(
-                        FIX44Tags.Text,
-                        "messages " + firstSeqNum + " to " + lastEvictedSeqNum + " are no longer retained" + exception);
+        return createNews(
+                "resend_gap",
+                "messages " + firstSeqNum + " to " + lastEvictedSeqNum + " are no longer retained" + exception);
     }
 }

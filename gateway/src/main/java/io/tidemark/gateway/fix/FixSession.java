@@ -6,14 +6,13 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.TimeUnit;
 
 /** The replicated state of one FIX session. It outlives connections and leaders. */
 final class FixSession {
     static final long NO_CONNECTION = 0;
     static final long NO_TIME = Long.MIN_VALUE;
 
-    record MassCancel(String clOrdId, char type) {}
+    record MassCancel(String clOrdId, String routing, char type) {}
 
     final long clientId;
     final int member;
@@ -24,7 +23,6 @@ final class FixSession {
 
     final InboundSequence inbound = new InboundSequence();
     final Delivery delivery = new Delivery();
-    final AppliedRequests appliedRequests = new AppliedRequests(this::raiseResendCutoff);
     final MessageStore store;
 
     /** The unanswered ones, by request id. */
@@ -41,15 +39,14 @@ final class FixSession {
     boolean hasSentTestRequest;
     int lastReceiveTradingDay;
 
-    // On the client's clock.
-    long lastSendingTimeUs = NO_TIME;
-    private long untimedRequestTimeAtLogonUs = NO_TIME;
+    /** The latest {@code SendingTime} of any of the client's messages. */
+    long maxSendingTimeUs = NO_TIME;
+
+    /** {@link #maxSendingTimeUs} as of the latest request that was applied. */
+    long lastRequestTimeUs = NO_TIME;
 
     /** A resent request with no later {@code OrigSendingTime} may have been applied before, and is not applied. */
     long resendCutoffTimeUs = NO_TIME;
-
-    /** No earlier than the requests of release 0.2.0, which kept no times. The first entry after the upgrade sets it. */
-    long maxUntimedRequestTimeUs = NO_TIME;
 
     // When the sequence numbers last started at 1.
     int sequenceTradingDay = -1;
@@ -90,26 +87,8 @@ final class FixSession {
         resendCutoffTimeUs = Math.max(resendCutoffTimeUs, timeUs);
     }
 
-    /** Call this once {@link #lastSendingTimeUs} is that of the Logon. */
-    void recordLogon() {
-        appliedRequests.closeRange();
-        untimedRequestTimeAtLogonUs = Math.min(maxUntimedRequestTimeUs, lastSendingTimeUs);
-    }
-
-    /** Call this before the client is asked for numbers that the session may have applied. */
-    void refuseEarlierRequests() {
-        appliedRequests.closeRange();
-        raiseResendCutoff(Math.max(appliedRequests.mergedTimeUs, untimedRequestTimeAtLogonUs));
-    }
-
-    /** From now on, a resent request is compared with those so far by its time alone. */
-    void mergeAppliedRequests() {
-        appliedRequests.mergeRanges(inbound.getExpectedSeqNum());
-    }
-
-    /** The next Logon below the expected number counts as a restart of the client's sequence. */
-    void clearSequenceStart() {
-        sequenceTradingDay = -1;
+    void recordSendingTime(long timeUs) {
+        maxSendingTimeUs = Math.max(maxSendingTimeUs, timeUs);
     }
 
     /**
@@ -117,8 +96,7 @@ final class FixSession {
      * a restore, for example, its requests so far may have been applied in a history that is lost.
      */
     void recordSequenceMismatch(long clientExpectedSeqNum) {
-        raiseResendCutoff(lastSendingTimeUs);
-        clearSequenceStart();
+        raiseResendCutoff(maxSendingTimeUs);
         delivery.needsRenumbering = true;
         delivery.minLogonSeqNum = clientExpectedSeqNum;
     }
@@ -143,16 +121,15 @@ final class FixSession {
         output.writeLong(resetChargeEndNs);
         output.writeBoolean(hasUnknownHistory);
         output.writeInt(lastReceiveTradingDay);
-        output.writeLong(lastSendingTimeUs);
+        output.writeLong(maxSendingTimeUs);
+        output.writeLong(lastRequestTimeUs);
         output.writeLong(resendCutoffTimeUs);
         history.writeSnapshot(output);
-        appliedRequests.writeSnapshot(output);
-        output.writeLong(maxUntimedRequestTimeUs);
-        output.writeLong(untimedRequestTimeAtLogonUs);
         output.writeLong(knownOutageCount);
         Snapshots.writeEach(output, massCancels.entrySet(), entry -> {
             output.writeLong(entry.getKey());
             output.writeUTF(entry.getValue().clOrdId());
+            output.writeUTF(entry.getValue().routing());
             output.writeChar(entry.getValue().type());
         });
     }
@@ -174,33 +151,14 @@ final class FixSession {
         session.resetChargeEndNs = input.readLong();
         session.hasUnknownHistory = input.readBoolean();
         session.lastReceiveTradingDay = input.readInt();
-        session.lastSendingTimeUs = input.readLong();
+        session.maxSendingTimeUs = input.readLong();
+        session.lastRequestTimeUs = input.readLong();
         session.resendCutoffTimeUs = input.readLong();
         session.history.readSnapshot(input);
-        if (Snapshots.getVersion(input) >= 4) {
-            session.appliedRequests.readSnapshot(input);
-            session.maxUntimedRequestTimeUs = input.readLong();
-            session.untimedRequestTimeAtLogonUs = input.readLong();
-            session.knownOutageCount = input.readLong();
-            Snapshots.readEach(
-                    input,
-                    () -> session.massCancels.put(input.readLong(), new MassCancel(input.readUTF(), input.readChar())));
-        } else if (session.lastSendingTimeUs == 0) {
-            // The session has received nothing since version 2.
-            session.maxUntimedRequestTimeUs = Long.MAX_VALUE;
-        } else {
-            // Version 3 has whole seconds.
-            session.appliedRequests.mergedTimeUs = getEndOfSecondUs(session.lastSendingTimeUs);
-            session.lastSendingTimeUs = TimeUnit.SECONDS.toMicros(session.lastSendingTimeUs);
-            // A cutoff of 0 is the missing time of version 2.
-            session.resendCutoffTimeUs = session.resendCutoffTimeUs == 0
-                    ? session.appliedRequests.mergedTimeUs
-                    : getEndOfSecondUs(session.resendCutoffTimeUs);
-        }
+        session.knownOutageCount = input.readLong();
+        Snapshots.readEach(
+                input,
+                () -> session.massCancels.put(input.readLong(), new MassCancel(input.readUTF(), input.readUTF(), input.readChar())));
         return session;
-    }
-
-    private static long getEndOfSecondUs(long epochSecond) {
-        return epochSecond == NO_TIME ? NO_TIME : TimeUnit.SECONDS.toMicros(epochSecond + 1) - 1;
     }
 }

@@ -4,7 +4,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.BusinessRejectReas
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SessionRejectReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -14,9 +13,6 @@ final class FixSessionProtocol {
     /** The text of the Logout with which an engine refuses a low number, as in the FIX session test cases. */
     private static final Pattern LOW_SEQ_NUM_TEXT =
             Pattern.compile("(?i)seq.{0,24}too low(?:\\D{0,24}expect\\D{0,24}(\\d{1,8})(?!\\d))?");
-
-    /** Two {@code SendingTime}s that are further apart are in the order of their messages, however the client's clock was set. */
-    private static final long MAX_CLOCK_STEP_US = TimeUnit.SECONDS.toMicros(2L * FixLimits.MAX_CLOCK_SKEW_SECONDS + 1);
 
     private final SessionTable sessions;
     private final SessionLifecycle lifecycle;
@@ -90,7 +86,7 @@ final class FixSessionProtocol {
         boolean isReset =
                 message.getType() == FIX44MsgTypes.SequenceReset && !message.hasValue(FIX44Tags.GapFillFlag, "Y");
         try {
-            session.lastSendingTimeUs = MessageChecks.checkOrigin(session, message, sender.getWallTimeMs());
+            session.recordSendingTime(MessageChecks.checkOrigin(session, message, sender.getWallTimeMs()));
         } catch (InvalidFieldException error) {
             rejectHeader(session, message, error, seqNum == expectedSeqNum && !isReset);
             return;
@@ -114,10 +110,6 @@ final class FixSessionProtocol {
             // An engine that refuses the gateway's Logon sends only a Logout.
             session.delivery.isAwaitingFirstMessage = false;
             session.delivery.needsRenumbering = false;
-            if (message.getType() == FIX44MsgTypes.ResendRequest && seqNum > session.inbound.getExpectedSeqNum()) {
-                // The request may have rewound the inbound sequence, and then ends its gap.
-                session.inbound.addWaitingMessage(seqNum, message.copyFields());
-            }
         }
     }
 
@@ -212,7 +204,6 @@ final class FixSessionProtocol {
         }
         if (delivery.firstUnsentSeqNum == 0) {
             delivery.confirmMessages(seqNum);
-            session.mergeAppliedRequests();
         } else {
             onUnsentMessageSkipped(session);
         }
@@ -236,9 +227,15 @@ final class FixSessionProtocol {
                     "a drop-copy session may send no request");
             return;
         }
-        if (!admitRequest(session, message)) {
+        if (precedesResendCutoff(session, message)) {
+            rejectType(
+                    session,
+                    message,
+                    BusinessRejectReasonValues.Other,
+                    "OrigSendingTime precedes an outage of the gateway or a mismatch of the sequence numbers, so the request may have been applied before");
             return;
         }
+        session.lastRequestTimeUs = session.maxSendingTimeUs;
         switch (message.getType()) {
             case FIX44MsgTypes.NewOrderSingle -> orderRequests.onNewOrder(session, message);
             case FIX44MsgTypes.OrderCancelRequest, FIX44MsgTypes.OrderCancelReplaceRequest ->
@@ -254,47 +251,11 @@ final class FixSessionProtocol {
         }
     }
 
-    /**
-     * Returns false for a resent request that may have been applied before, under another number or in a lost history, and for a
-     * resent order or replace whose cancel may have been.
-     */
-    private boolean admitRequest(FixSession session, InboundMessage request) throws InvalidFieldException {
-        AppliedRequests applied = session.appliedRequests;
-        long seqNum = session.inbound.getExpectedSeqNum() - 1;
-        long rangeTimeUs = applied.findRangeTimeUs(seqNum);
-        boolean isResent = request.hasField(FIX44Tags.OrigSendingTime)
-                || (Math.max(session.resendCutoffTimeUs, rangeTimeUs) != FixSession.NO_TIME
-                        && request.hasValue(FIX44Tags.PossDupFlag, "Y"));
-        long timeUs = request.getEpochTimeUs(isResent ? FIX44Tags.OrigSendingTime : FIX44Tags.SendingTime);
-        if (isResent && timeUs <= rangeTimeUs) {
-            return false;
-        }
-        if (!isResent || timeUs > session.resendCutoffTimeUs) {
-            applied.addRequest(seqNum, timeUs);
-            boolean isOvertaken = isResent
-                    && (request.getType() == FIX44MsgTypes.NewOrderSingle
-                            || request.getType() == FIX44MsgTypes.OrderCancelReplaceRequest)
-                    && applied.isOvertakenByCancel(seqNum, timeUs);
-            if (isOvertaken) {
-                rejectType(
-                        session,
-                        request,
-                        BusinessRejectReasonValues.Other,
-                        "a cancel or replace with a higher MsgSeqNum was applied first and may refer to this request, so it is not applied");
-            }
-            return !isOvertaken;
-        }
-        boolean wasApplied = timeUs <= applied.mergedTimeUs
-                && (applied.mergedTimeUs - timeUs > MAX_CLOCK_STEP_US
-                        || orderRequests.isKnownRequest(session, request));
-        if (!wasApplied) {
-            rejectType(
-                    session,
-                    request,
-                    BusinessRejectReasonValues.Other,
-                    "OrigSendingTime precedes an outage of the gateway, or a restart or mismatch of the sequence numbers, so the request may have been applied before");
-        }
-        return false;
+    private static boolean precedesResendCutoff(FixSession session, InboundMessage request)
+            throws InvalidFieldException {
+        return session.resendCutoffTimeUs != FixSession.NO_TIME
+                && (request.hasField(FIX44Tags.OrigSendingTime) || request.hasValue(FIX44Tags.PossDupFlag, "Y"))
+                && request.getEpochTimeUs(FIX44Tags.OrigSendingTime) <= session.resendCutoffTimeUs;
     }
 
     private void rejectType(FixSession session, InboundMessage message, int reason, String text)

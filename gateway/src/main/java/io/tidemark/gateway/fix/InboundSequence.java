@@ -87,12 +87,6 @@ final class InboundSequence {
         return !waitingMessages.isEmpty();
     }
 
-    /** Requests all numbers again. The waiting messages stay. */
-    void rewindToFirstSeqNum() {
-        expectedSeqNum = 1;
-        gapEndSeqNum = 0;
-    }
-
     void resetSequence() {
         expectedSeqNum = 1;
         clearGap();

@@ -45,6 +45,7 @@ final class OrderRequests {
     private final AccountNames accountNames;
     private final Reports reports;
     private final Rejects rejects;
+    private final RoutingFields routingFields;
     private final ClOrdIdArchive archive;
     private final Queue<FixAction> actions;
     private final FixAction.ApplyRequest request = new FixAction.ApplyRequest();
@@ -71,6 +72,7 @@ final class OrderRequests {
             AccountNames accountNames,
             Reports reports,
             Rejects rejects,
+            RoutingFields routingFields,
             ClOrdIdArchive archive,
             Queue<FixAction> actions) {
         this.actions = actions;
@@ -79,11 +81,12 @@ final class OrderRequests {
         this.accountNames = accountNames;
         this.reports = reports;
         this.rejects = rejects;
+        this.routingFields = routingFields;
         this.archive = archive;
     }
 
     void onNewOrder(FixSession session, InboundMessage message) throws InvalidFieldException {
-        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
+        readClOrdId(message);
         CharSequence accountName = message.getId(FIX44Tags.Account);
         int account = findAccount(session, accountName);
         FixOrder order = readOrder(
@@ -102,7 +105,7 @@ final class OrderRequests {
                 && (earlierOrder.tradingDay == archive.getTradingDay() || hasSameInstrument(earlierOrder, order));
         if (earlierOrder != null && isDuplicate) {
             if (isPossResend && mayBeSameOrder) {
-                reports.sendStatus(session, earlierOrder, null);
+                reports.sendStatus(session, earlierOrder, selectRouting(earlierOrder), null);
             } else {
                 reports.sendDuplicateReject(session, earlierOrder, clOrdId);
             }
@@ -118,10 +121,10 @@ final class OrderRequests {
             reports.sendUnsupportedReject(session, order, unsupportedTag);
             supersedeEarlierOrder(session, order);
         } else if (account == ReferenceData.NOT_FOUND) {
-            reports.sendOrderReject(session, order, Reason.UNKNOWN_ACCOUNT);
+            reports.sendOrderReject(session, order, Reason.UNKNOWN_ACCOUNT, describeRemoteAccount(session, accountName));
             supersedeEarlierOrder(session, order);
         } else if (session.orders.getLiveOrderCount() == FixLimits.MAX_LIVE_ORDERS_PER_SESSION) {
-            reports.sendOrderReject(session, order, Reason.OVERLOADED);
+            reports.sendOrderReject(session, order, Reason.OVERLOADED, null);
             supersedeEarlierOrder(session, order);
         } else {
             long orderId = --lastRequestId;
@@ -141,7 +144,7 @@ final class OrderRequests {
 
     void onCancelOrReplace(FixSession session, InboundMessage message) throws InvalidFieldException {
         boolean isReplace = message.getType() == FIX44MsgTypes.OrderCancelReplaceRequest;
-        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
+        readClOrdId(message);
         origClOrdId.setText(message.getId(FIX44Tags.OrigClOrdID));
         long quantity = isReplace ? message.getDecimal(FIX44Tags.OrderQty, 0) : 0;
         long price = isReplace ? readPrice(message) : 0;
@@ -149,9 +152,7 @@ final class OrderRequests {
                 && (readTimeInForce(message) != TimeInForce.DAY
                         || UnsupportedFields.findTag(message) != UnsupportedFields.NO_TAG);
         FixOrder order = session.orders.findByClOrdId(origClOrdId);
-        if (order == null || (order.hasEnded() && order.tradingDay != archive.getTradingDay())) {
-            session.appliedRequests.recordUnmatchedCancel();
-        }
+        clOrdId.routing = selectRouting(order);
 
         if (order == null && archive.mayContainId(session, origClOrdId)) {
             rejectEvictedId(session, message, FIX44Tags.OrigClOrdID);
@@ -187,7 +188,7 @@ final class OrderRequests {
     }
 
     void onMassCancel(FixSession session, InboundMessage message) throws InvalidFieldException {
-        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
+        readClOrdId(message);
         char type = message.getChoice(FIX44Tags.MassCancelRequestType, MASS_CANCEL_TYPES);
         boolean hasContract = type == MassCancelRequestTypeValues.CancelOrdersForASecurity;
         boolean hasAccount = message.hasField(FIX44Tags.Account);
@@ -198,7 +199,9 @@ final class OrderRequests {
         boolean hasSide = message.hasField(FIX44Tags.Side);
         Side side = hasSide ? toSide(message.getChoice(FIX44Tags.Side, SIDES)) : Side.NULL_VAL;
 
+        var massCancel = new FixSession.MassCancel(clOrdId.toString(), clOrdId.routing, type);
         Reason reason;
+        String text = null;
         if (isDuplicate(session, clOrdId)) {
             reason = Reason.DUPLICATE_ORDER_ID;
         } else if (message.getFlag(FIX44Tags.PossResend) && mayRepeatEvictedRequest(session, message)) {
@@ -211,14 +214,14 @@ final class OrderRequests {
             reason = Reason.UNKNOWN_CONTRACT;
         } else if (hasAccount && account == ReferenceData.NOT_FOUND) {
             reason = Reason.UNKNOWN_ACCOUNT;
+            text = describeRemoteAccount(session, message.getId(FIX44Tags.Account));
         } else {
-            session.appliedRequests.recordUnmatchedCancel();
-            session.massCancels.put(++massCancelCount, new FixSession.MassCancel(clOrdId.toString(), type));
+            session.massCancels.put(++massCancelCount, massCancel);
             actions.add(new FixAction.CancelOrders(
                     session.clientId, massCancelCount, session.member, account, contract, side));
             return;
         }
-        reports.sendMassCancelReport(session, clOrdId, type, reason);
+        reports.sendMassCancelReport(session, massCancel, reason, text);
     }
 
     /** Call this before the next message. {@code reason} is null if the result waits for the engines. */
@@ -233,11 +236,11 @@ final class OrderRequests {
 
     void sendMassCancelReport(FixSession session, long requestId, Reason reason) {
         FixSession.MassCancel massCancel = Objects.requireNonNull(session.massCancels.remove(requestId));
-        reports.sendMassCancelReport(session, massCancel.clOrdId(), massCancel.type(), reason);
+        reports.sendMassCancelReport(session, massCancel, reason, null);
     }
 
     void onStatusRequest(FixSession session, InboundMessage message) throws InvalidFieldException {
-        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
+        readClOrdId(message);
         FixOrder unknownOrder = readOrder(message, "");
         unknownOrder.status = OrdStatusValues.Rejected;
         CharSequence statusRequestId =
@@ -251,14 +254,8 @@ final class OrderRequests {
         if (order == null && archive.mayContainId(session, clOrdId)) {
             rejectEvictedId(session, message, FIX44Tags.ClOrdID);
         } else {
-            reports.sendStatus(session, order != null ? order : unknownOrder, statusRequestId);
+            reports.sendStatus(session, order != null ? order : unknownOrder, selectRouting(order), statusRequestId);
         }
-    }
-
-    /** Returns whether the session is known to have used the {@code ClOrdID} of {@code request}. */
-    boolean isKnownRequest(FixSession session, InboundMessage request) throws InvalidFieldException {
-        clOrdId.setText(request.getId(FIX44Tags.ClOrdID));
-        return session.orders.findByClOrdId(clOrdId) != null || archive.containsId(session, clOrdId);
     }
 
     void onDayClosed(long wallTimeMs) {
@@ -277,6 +274,16 @@ final class OrderRequests {
             dayStartTimeUs = input.readLong();
             massCancelCount = input.readLong();
         }
+    }
+
+    private void readClOrdId(InboundMessage message) throws InvalidFieldException {
+        clOrdId.setText(message.getId(FIX44Tags.ClOrdID));
+        clOrdId.routing = routingFields.encodeReverseWithinLimit(message);
+    }
+
+    /** A request without routing fields has those of its order. */
+    private String selectRouting(@Nullable FixOrder order) {
+        return order != null && clOrdId.routing.isEmpty() ? order.getClOrdId().routing : clOrdId.routing;
     }
 
     /** Keeps an order that never reached the gateway if its id would otherwise still name one of an earlier day. */
@@ -330,12 +337,28 @@ final class OrderRequests {
 
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway. */
     private int findAccount(FixSession session, CharSequence name) {
+        int account = findOwnAccount(session, name);
+        return account != ReferenceData.NOT_FOUND && lookup.getReferenceData().getAccountGateway(account) == gateway
+                ? account
+                : ReferenceData.NOT_FOUND;
+    }
+
+    /** Takes a name that {@link #findAccount} has not found, and returns null unless the session's member has that account. */
+    private @Nullable String describeRemoteAccount(FixSession session, CharSequence name) {
+        int account = findOwnAccount(session, name);
+        return account == ReferenceData.NOT_FOUND
+                ? null
+                : "account " + name + " is on gateway-"
+                        + lookup.getReferenceData().getAccountGateway(account)
+                        + ", so send its requests to that gateway's FIX port";
+    }
+
+    private int findOwnAccount(FixSession session, CharSequence name) {
         ReferenceData referenceData = lookup.getReferenceData();
         int account = referenceData.findAccount(name);
-        boolean isUsable = account != ReferenceData.NOT_FOUND
-                && referenceData.getAccountMember(account) == session.member
-                && referenceData.getAccountGateway(account) == gateway;
-        return isUsable ? account : ReferenceData.NOT_FOUND;
+        return account != ReferenceData.NOT_FOUND && referenceData.getAccountMember(account) == session.member
+                ? account
+                : ReferenceData.NOT_FOUND;
     }
 
     /** Allocates only for an unknown symbol. */

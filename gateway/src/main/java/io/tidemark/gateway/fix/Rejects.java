@@ -26,16 +26,8 @@ final class Rejects {
         sender.send(session, FIX44MsgTypes.BusinessMessageReject, reject);
     }
 
-    /** The routing fields come first, where they continue the header. */
     private FieldWriter beginReject(InboundMessage message) {
-        FieldWriter reject = sender.beginBody();
-        for (int index = 0; index < message.fields.getFieldCount(); index++) {
-            int tag = message.fields.getTag(index);
-            int reverseTag = Dictionary.getReverseRoutingTag(tag);
-            if (reverseTag != 0 && message.fields.findIndex(tag, 0) == index) {
-                copyId(message, tag, reject, reverseTag);
-            }
-        }
+        FieldWriter reject = sender.beginResponse(message);
         copyId(message, FIX44Tags.MsgSeqNum, reject, FIX44Tags.RefSeqNum);
         copyId(message, FIX44Tags.MsgType, reject, FIX44Tags.RefMsgType);
         return reject;

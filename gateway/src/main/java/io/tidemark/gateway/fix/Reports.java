@@ -67,21 +67,21 @@ final class Reports {
                     .addInteger(FIX44Tags.SecondaryExecID, event.tradeId());
         }
         if (event.eventType() == EventType.REJECTED) {
-            addRejectReason(report, event.reason());
+            addRejectReason(report, event.reason(), null);
         } else if (event.reason() != Reason.NONE) {
             report.addText(FIX44Tags.Text, getCode(event.reason()));
         }
         if (session.isDropCopy) {
-            report.addChar(FIX44Tags.CopyMsgIndicator, 'Y');
+            markCopy(report);
         }
         sender.send(session, FIX44MsgTypes.ExecutionReport, report);
     }
 
-    /** Rejects a new order that does not reach the gateway, and so has no account event. */
-    void sendOrderReject(FixSession session, FixOrder order, Reason reason) {
+    /** Rejects a new order that does not reach the gateway, and so has no account event. {@code text} replaces the reason's code. */
+    void sendOrderReject(FixSession session, FixOrder order, Reason reason, @Nullable String text) {
         order.status = OrdStatusValues.Rejected;
         FieldWriter report = beginReport(order, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
-        addRejectReason(report, reason);
+        addRejectReason(report, reason, text);
         sendWithCopies(session, report);
     }
 
@@ -89,7 +89,7 @@ final class Reports {
     void sendDuplicateReject(FixSession session, FixOrder earlierOrder, ClOrdId clOrdId) {
         FieldWriter report =
                 beginReport(earlierOrder, clOrdId, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
-        addRejectReason(report, Reason.DUPLICATE_ORDER_ID);
+        addRejectReason(report, Reason.DUPLICATE_ORDER_ID, null);
         sendWithCopies(session, report);
     }
 
@@ -104,13 +104,13 @@ final class Reports {
         sendWithCopies(session, report);
     }
 
-    void sendStatus(FixSession session, FixOrder order, @Nullable CharSequence statusRequestId) {
-        FieldWriter report = beginReport(order, ExecTypeValues.OrderStatus).addText(FIX44Tags.ExecID, STATUS_EXEC_ID);
+    void sendStatus(FixSession session, FixOrder order, String routing, @Nullable CharSequence statusRequestId) {
+        FieldWriter report = beginReport(order, ExecTypeValues.OrderStatus).setRouting(routing).addText(FIX44Tags.ExecID, STATUS_EXEC_ID);
         if (statusRequestId != null) {
             report.addText(FIX44Tags.OrdStatusReqID, statusRequestId);
         }
         if (order.orderId == FixOrder.NO_ORDER_ID) {
-            addRejectReason(report, Reason.UNKNOWN_ORDER);
+            addRejectReason(report, Reason.UNKNOWN_ORDER, null);
         }
         sender.send(session, FIX44MsgTypes.ExecutionReport, report);
     }
@@ -127,7 +127,7 @@ final class Reports {
             case DUPLICATE_ORDER_ID -> CxlRejReasonValues.DuplicateClOrdID;
             default -> CxlRejReasonValues.Other;
         };
-        FieldWriter reject = sender.beginBody()
+        FieldWriter reject = sender.beginBody().setRouting(clOrdId.routing)
                 .addText(FIX44Tags.OrderID, order == null ? NO_ID : formatOrderId(order))
                 .addText(FIX44Tags.ClOrdID, clOrdId)
                 .addText(FIX44Tags.OrigClOrdID, origClOrdId)
@@ -142,14 +142,16 @@ final class Reports {
         sender.send(session, FIX44MsgTypes.OrderCancelReject, reject);
     }
 
-    void sendMassCancelReport(FixSession session, CharSequence clOrdId, char requestType, Reason reason) {
+    /** {@code text} replaces the reason's code. */
+    void sendMassCancelReport(FixSession session, FixSession.MassCancel request, Reason reason, @Nullable String text) {
         FieldWriter report = sender.beginBody()
-                .addText(FIX44Tags.ClOrdID, clOrdId)
+                .setRouting(request.routing())
+                .addText(FIX44Tags.ClOrdID, request.clOrdId())
                 .addText(FIX44Tags.OrderID, createLocalId())
-                .addChar(FIX44Tags.MassCancelRequestType, requestType)
+                .addChar(FIX44Tags.MassCancelRequestType, request.type())
                 .addChar(
                         FIX44Tags.MassCancelResponse,
-                        reason == Reason.NONE ? requestType : MassCancelResponseValues.CancelRequestRejected);
+                        reason == Reason.NONE ? request.type() : MassCancelResponseValues.CancelRequestRejected);
         if (reason != Reason.NONE) {
             // The stock dictionary makes this field one character, so engines would reject its value 99 (other).
             report.addText(
@@ -157,7 +159,7 @@ final class Reports {
                     reason == Reason.UNKNOWN_CONTRACT
                             ? MassCancelRejectReasonValues.InvalidOrUnknownSecurity
                             : MassCancelRejectReasonValues.MassCancelNotSupported);
-            report.addText(FIX44Tags.Text, getCode(reason));
+            report.addText(FIX44Tags.Text, text != null ? text : getCode(reason));
         }
         sender.send(session, FIX44MsgTypes.OrderMassCancelReport, report);
     }
@@ -173,12 +175,17 @@ final class Reports {
     /** The member's drop copies get no account event for {@code report}. */
     private void sendWithCopies(FixSession session, FieldWriter report) {
         sender.send(session, FIX44MsgTypes.ExecutionReport, report);
-        report.addChar(FIX44Tags.CopyMsgIndicator, 'Y');
+        markCopy(report);
         for (FixSession other : sessions.getSessions(session.member)) {
             if (other.isDropCopy) {
                 sender.send(other, FIX44MsgTypes.ExecutionReport, report);
             }
         }
+    }
+
+    /** The routing fields are those of another session. */
+    private static void markCopy(FieldWriter report) {
+        report.setRouting(RoutingFields.NONE).addChar(FIX44Tags.CopyMsgIndicator, 'Y');
     }
 
     private FieldWriter beginReport(FixOrder order, char execType) {
@@ -197,7 +204,7 @@ final class Reports {
                 .addPrice(FIX44Tags.AvgPx, order.averagePrice)
                 .addTimestamp(FIX44Tags.TransactTime, sender.getWallTimeMs());
         if (clOrdId != null) {
-            report.addText(FIX44Tags.ClOrdID, clOrdId);
+            report.setRouting(clOrdId.routing).addText(FIX44Tags.ClOrdID, clOrdId);
         }
         // An unknown or unsupported order has neither an account nor terms.
         if (!order.account.isEmpty()) {
@@ -242,7 +249,7 @@ final class Reports {
         };
     }
 
-    private void addRejectReason(FieldWriter report, Reason reason) {
+    private void addRejectReason(FieldWriter report, Reason reason, @Nullable String text) {
         int rejectReason = switch (reason) {
             case UNKNOWN_CONTRACT -> OrdRejReasonValues.UnknownSymbol;
             case UNKNOWN_ACCOUNT -> OrdRejReasonValues.UnknownAccount;
@@ -261,6 +268,6 @@ final class Reports {
                     CREDIT_UNAVAILABLE -> OrdRejReasonValues.OrderExceedsLimit;
             default -> OrdRejReasonValues.Other;
         };
-        report.addInteger(FIX44Tags.OrdRejReason, rejectReason).addText(FIX44Tags.Text, getCode(reason));
+        report.addInteger(FIX44Tags.OrdRejReason, rejectReason).addText(FIX44Tags.Text, text != null ? text : getCode(reason));
     }
 }

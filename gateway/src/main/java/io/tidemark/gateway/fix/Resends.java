@@ -1,8 +1,9 @@
 package io.tidemark.gateway.fix;
 
+import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import java.util.function.LongFunction;
 
-/** Serves a client's requests for earlier messages. The first number of a request also shows where the client's sequence is. */
+/** Serves a client's requests for earlier messages. */
 final class Resends {
     private final SequenceResets resets;
     private final FixSender sender;
@@ -17,14 +18,11 @@ final class Resends {
     /** The connection skips evicted messages with a gap fill. A client cannot see that, so a News message says it. */
     void serveResendRequest(FixSession session, long firstSeqNum, long lastSeqNum) {
         Delivery delivery = session.delivery;
+        boolean needsNotice = false;
         if (delivery.isNewConnection && resets.hasDayChanged(session)) {
-            // An engine that has restarted its sequence would take confirmed reports for new ones.
+            // An engine that has restarted without ResetSeqNumFlag, or since the backup of a restored gateway, would take confirmed reports for new ones.
             delivery.skipsConfirmedReports = true;
-            if (firstSeqNum == 1) {
-                // It may have queued requests below the expected number.
-                session.refuseEarlierRequests();
-                session.inbound.rewindToFirstSeqNum();
-            }
+            needsNotice = firstSeqNum == 1;
         }
         long firstResentSeqNum =
                 delivery.skipsConfirmedReports ? Math.max(firstSeqNum, delivery.confirmedSeqNum + 1) : firstSeqNum;
@@ -39,6 +37,16 @@ final class Resends {
             delivery.testRequestSeqNum = delivery.confirmedSeqNum;
         }
         sender.sendGapNotice(session, firstResentSeqNum, lastSeqNum);
+        if (needsNotice) {
+            sender.send(
+                    session,
+                    FIX44MsgTypes.News,
+                    sender.createNews(
+                            "sequence_continued",
+                            "the Logon lacked ResetSeqNumFlag=Y, so both sequences continue. If the client has restarted at 1, its requests below MsgSeqNum "
+                                    + session.inbound.getExpectedSeqNum()
+                                    + " that have no response were not applied"));
+        }
         if (firstResentSeqNum > firstSeqNum) {
             // The response ends the skipping.
             sender.sendTestRequest(session);

@@ -17,10 +17,7 @@ final class SequenceResets {
         this.archive = archive;
     }
 
-    /**
-     * An engine with a daily schedule starts its day at number 1 without {@code ResetSeqNumFlag}. Each Logon that does not
-     * arrive consumes a number, so the first one that does can have any.
-     */
+    /** Returns whether a settlement or midnight UTC has passed since the sequence started. */
     boolean hasDayChanged(FixSession session) {
         return session.sequenceTradingDay != archive.getTradingDay() || session.sequenceEpochDay != getEpochDay();
     }
@@ -34,16 +31,18 @@ final class SequenceResets {
         return session.resetChargeEndNs <= sender.getLogTimeNs() + BURST_NS;
     }
 
-    /** {@code logonSeqNum} is the number of the client's Logon. */
-    void resetInboundSequence(FixSession session, long logonSeqNum) {
-        session.mergeAppliedRequests();
+    /**
+     * A Logon that is older than another message of the session comes from a host with another clock, or from a connection that
+     * the client has abandoned. In that case the client continues its sequence, and resends the requests that were applied in it.
+     */
+    void resetInboundSequence(FixSession session, long logonTimeUs) {
         session.inbound.resetSequence();
         recordSequenceStart(session);
-        if (logonSeqNum == 1) {
-            session.resendCutoffTimeUs = FixSession.NO_TIME;
+        session.delivery.needsRenumbering = logonTimeUs < session.maxSendingTimeUs;
+        if (session.delivery.needsRenumbering) {
+            session.raiseResendCutoff(session.lastRequestTimeUs);
         } else {
-            // The gateway will request the earlier numbers. A client that has not restarted has old orders there.
-            session.refuseEarlierRequests();
+            session.resendCutoffTimeUs = FixSession.NO_TIME;
         }
     }
 

@@ -16,7 +16,7 @@ final class SessionLifecycle {
     static final int CANCEL_ON_DISCONNECT_TAG = 8013;
     static final int DROP_COPY_TAG = 9406;
 
-    /** A connection that is silent for this many heartbeat intervals counts as lost, for the gateway and for clients. */
+    /** A connection that is silent for this many heartbeat intervals counts as lost. */
     static final int TIMEOUT_INTERVAL_COUNT = 3;
 
     private final SessionTable sessions;
@@ -52,13 +52,16 @@ final class SessionLifecycle {
     FixSession logOn(long connectionId, int member, InboundMessage logon) {
         FixSession session;
         try {
-            MessageChecks.checkSendingTime(logon, sender.getWallTimeMs());
             session = selectSession(
                     member,
                     logon.getId(FIX44Tags.SenderCompID).toString(),
                     logon.getId(FIX44Tags.TargetCompID).toString());
         } catch (InvalidFieldException error) {
-            connections.apply(connectionId).onRefused(String.valueOf(error.getMessage()));
+            connections.apply(connectionId).onRefusedWithLogout(1, String.valueOf(error.getMessage()));
+            return null;
+        }
+        if (session.isConnected()) {
+            refuseSecondLogon(connections.apply(connectionId), logon);
             return null;
         }
         try {
@@ -125,8 +128,6 @@ final class SessionLifecycle {
     /** The connections are gone, but no order is cancelled yet: the gateway allows each client time to return. */
     void onLeaderChange() {
         sessions.getSessions().forEach(this::detachConnection);
-        sessions.limitUntimedRequests(TimeUnit.MILLISECONDS.toMicros(sender.getWallTimeMs())
-                + TimeUnit.SECONDS.toMicros(FixLimits.MAX_CLOCK_SKEW_SECONDS + 1));
     }
 
     void recordReceipt(FixSession session) {
@@ -164,30 +165,27 @@ final class SessionLifecycle {
     /** Reads all fields before it changes anything. */
     private void acceptLogon(FixSession session, long connectionId, InboundMessage logon) throws InvalidFieldException {
         MessageChecks.checkLength(logon);
-        boolean hasResetFlag = logon.getFlag(FIX44Tags.ResetSeqNumFlag);
-        long seqNum = logon.getInteger(FIX44Tags.MsgSeqNum, 1, hasResetFlag ? 1 : FixLimits.MAX_SEQ_NUM);
+        boolean isReset = logon.getFlag(FIX44Tags.ResetSeqNumFlag);
+        long seqNum = logon.getInteger(FIX44Tags.MsgSeqNum, 1, isReset ? 1 : FixLimits.MAX_SEQ_NUM);
         long heartbeatSeconds = logon.getInteger(FIX44Tags.HeartBtInt, 1, FixLimits.MAX_HEARTBEAT_INTERVAL_SECONDS);
         char encryptMethod = logon.getChoice(FIX44Tags.EncryptMethod, "0");
         boolean isDropCopy = logon.getFlag(DROP_COPY_TAG);
         boolean cancelsOnDisconnect = logon.getFlag(CANCEL_ON_DISCONNECT_TAG);
         long clientExpectedSeqNum = getNextExpectedSeqNum(logon);
-        long sendingTimeUs = logon.getEpochTimeUs(FIX44Tags.SendingTime);
+        long sendingTimeUs = MessageChecks.checkSendingTime(logon, sender.getWallTimeMs());
         Delivery delivery = session.delivery;
-        boolean isLow = seqNum < session.inbound.getExpectedSeqNum();
-        boolean isReset = hasResetFlag || (isLow && clientExpectedSeqNum <= 1 && resets.hasDayChanged(session));
-        if (isReset && sendingTimeUs < session.lastSendingTimeUs) {
-            throw InboundMessage.createValueError(
-                    FIX44Tags.SendingTime, "precedes the session's last message, so this Logon may not restart at 1");
+        if (seqNum < session.inbound.getExpectedSeqNum() && !isReset) {
+            refuseLogon(
+                    session,
+                    connectionId,
+                    describeLowSeqNum(session, seqNum) + ". Only a Logon with ResetSeqNumFlag=Y restarts the sequence");
+            return;
         }
         boolean movesReports = isReset || delivery.needsRenumbering;
         if (movesReports && !resets.isResetAllowed(session)) {
             throw InboundMessage.createValueError(FIX44Tags.MsgSeqNum, "restarts at 1 too soon after the last reset");
         }
-        if (isLow && !isReset) {
-            refuseLogon(session, connectionId, describeLowSeqNum(session, seqNum));
-            return;
-        }
-        session.lastSendingTimeUs = Math.max(session.lastSendingTimeUs, sendingTimeUs);
+        session.recordSendingTime(sendingTimeUs);
         long responseSeqNum = isReset ? 1 : Math.max(session.store.getNextSeqNum(), delivery.minLogonSeqNum);
         if (clientExpectedSeqNum > responseSeqNum) {
             session.recordSequenceMismatch(clientExpectedSeqNum);
@@ -200,10 +198,8 @@ final class SessionLifecycle {
         attachConnection(session, connectionId, responseSeqNum);
         delivery.onLogon(sender.getLogTimeNs(), session.store.getNextSeqNum());
         outages.onLogon(session, sendingTimeUs);
-        session.recordLogon();
         if (isReset) {
-            resets.resetInboundSequence(session, seqNum);
-            delivery.needsRenumbering = false;
+            resets.resetInboundSequence(session, sendingTimeUs);
         } else if (session.inbound.getExpectedSeqNum() == 1
                 && delivery.confirmedSeqNum == 0
                 && !delivery.needsRenumbering) {
@@ -211,10 +207,10 @@ final class SessionLifecycle {
         }
         // Until the client accepts the response, it may be continuing a sequence that the gateway does not have.
         delivery.needsRenumbering |= session.inbound.getExpectedSeqNum() == 1 && seqNum > 1;
-        FieldWriter response = sender.beginBody()
+        FieldWriter response = sender.beginResponse(logon)
                 .addChar(FIX44Tags.EncryptMethod, encryptMethod)
                 .addInteger(FIX44Tags.HeartBtInt, heartbeatSeconds);
-        if (hasResetFlag) {
+        if (isReset) {
             response.addChar(FIX44Tags.ResetSeqNumFlag, 'Y');
         }
         if (movesReports) {
@@ -227,10 +223,7 @@ final class SessionLifecycle {
         }
         runSessionTimers(session);
         if (cancelsOnDisconnect) {
-            actions.add(new FixAction.ConnectClient(
-                    session.clientId,
-                    TIMEOUT_INTERVAL_COUNT * session.heartbeatIntervalNs,
-                    session.orders.getLiveOrderCount() > 0));
+            actions.add(new FixAction.ConnectClient(session.clientId, session.orders.getLiveOrderCount() > 0));
         } else {
             // Ends the grace period of a connection that had the option and was lost in a failover.
             actions.add(new FixAction.DisconnectClient(session.clientId));
@@ -244,13 +237,28 @@ final class SessionLifecycle {
                 : 0;
     }
 
-    /** As in {@link #logOut}, the cause is sent only to a client that has all of its reports. */
+    /**
+     * The Logout consumes a number. As in {@link #logOut}, the client may count it in place of an unconfirmed report, so the next
+     * Logon moves those reports behind itself.
+     */
     private void refuseLogon(FixSession session, long connectionId, String cause) {
+        long seqNum = session.store.getNextSeqNum();
+        sender.send(session, FIX44MsgTypes.Logout, sender.beginBody().addText(FIX44Tags.Text, cause));
         if (session.delivery.hasUnconfirmedReports()) {
-            connections.apply(connectionId).onRefused(cause);
+            session.delivery.needsRenumbering = true;
         } else {
-            attachConnection(session, connectionId, session.store.getNextSeqNum());
-            sendLogout(session, cause);
+            session.delivery.lastSentSeqNum = seqNum;
+        }
+        connections.apply(connectionId).onRefusedWithLogout(seqNum, cause);
+    }
+
+    /** A Logon above number 1 may come from the session's own client after a lost connection, which must count no Logout. */
+    private static void refuseSecondLogon(ConnectionListener connection, InboundMessage logon) {
+        String cause = "tag " + FIX44Tags.SenderCompID + " names a session that is already logged on";
+        if (logon.hasValue(FIX44Tags.MsgSeqNum, "1")) {
+            connection.onRefusedWithLogout(1, cause);
+        } else {
+            connection.onRefusedWithReject(cause);
         }
     }
 
@@ -284,9 +292,6 @@ final class SessionLifecycle {
             throw InboundMessage.createValueError(
                     FIX44Tags.SenderCompID,
                     "names a new session, but the member or the gateway is at its session limit");
-        }
-        if (session.isConnected()) {
-            throw InboundMessage.createValueError(FIX44Tags.SenderCompID, "names a session that is already logged on");
         }
         return session;
     }

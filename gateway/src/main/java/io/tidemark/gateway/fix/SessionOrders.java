@@ -90,8 +90,9 @@ final class SessionOrders {
         retireOrder(order);
     }
 
-    ClOrdId addRequest(FixOrder order, CharSequence clOrdId, long requestId) {
+    ClOrdId addRequest(FixOrder order, ClOrdId clOrdId, long requestId) {
         ClOrdId id = addId(order, clOrdId, requestId);
+        id.routing = clOrdId.routing;
         unansweredIds.put(scrambleKey(requestId), id);
         return id;
     }
@@ -199,6 +200,7 @@ final class SessionOrders {
             id.getOrder().writeSnapshot(output);
             output.writeUTF(id.toString());
             output.writeLong(id.requestId);
+            output.writeUTF(id.routing);
             output.writeBoolean(unansweredIds.containsKey(scrambleKey(id.requestId)));
         });
     }
@@ -207,6 +209,7 @@ final class SessionOrders {
         FixOrder copy = FixOrder.readSnapshot(input);
         FixOrder order = restoredOrders.computeIfAbsent(copy.orderId, orderId -> copy);
         ClOrdId id = addId(order, input.readUTF(), input.readLong());
+        id.routing = input.readUTF().intern();
         if (isCurrentId(id)) {
             order.clOrdId = id;
         }

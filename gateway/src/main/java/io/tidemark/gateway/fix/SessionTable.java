@@ -189,12 +189,6 @@ final class SessionTable {
         removeOldestReplacedSessions();
     }
 
-    /** No client's clock has passed {@code timeUs} so far. */
-    void limitUntimedRequests(long timeUs) {
-        historyOwners.forEach(
-                session -> session.maxUntimedRequestTimeUs = Math.min(session.maxUntimedRequestTimeUs, timeUs));
-    }
-
     void enforceOutOfOrderLimit() {
         evictExcess(
                 sessions,
@@ -229,7 +223,6 @@ final class SessionTable {
                     // Version 3 restarted the numbers of a replaced session's store.
                     session.store.evictAllMessages(
                             Math.max(session.delivery.lastSentSeqNum, session.delivery.lastReportSeqNum));
-                    session.clearSequenceStart();
                 }
             }
         });
@@ -288,7 +281,6 @@ final class SessionTable {
                 session.delivery.lastReportSeqNum = session.store.getNextSeqNum();
             }
             session.store.evictAllMessages(session.isDropCopy ? 1 : 0);
-            session.clearSequenceStart();
             sessions.remove(session);
             getSessions(member).remove(session);
             historyOwners.remove(session);
@@ -309,8 +301,7 @@ final class SessionTable {
                 .limit(excessCount)
                 .collect(Collectors.toSet());
         for (FixSession session : removedSessions) {
-            session.mergeAppliedRequests();
-            session.raiseResendCutoff(Math.max(session.appliedRequests.mergedTimeUs, session.maxUntimedRequestTimeUs));
+            session.raiseResendCutoff(session.lastRequestTimeUs);
             resendCutoffTimesUs.merge(session.member, session.resendCutoffTimeUs, Math::max);
         }
         historyOwners.removeAll(removedSessions);

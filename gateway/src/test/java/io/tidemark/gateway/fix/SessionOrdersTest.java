@@ -10,7 +10,7 @@ class SessionOrdersTest {
     @Test
     void orderKeepsItsEvictedIdWhileALaterOneRefersToIt() {
         FixOrder order = addOrder("new", -1);
-        orders.addRequest(order, "late cancel", -2);
+        orders.addRequest(order, new ClOrdId().setText("late cancel"), -2);
         orders.retireOrder(order);
         orders.retireId(orders.takeRequest(-2));
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.gateway.fix.ConnectionListener;
+import io.tidemark.gateway.fix.FieldWriter;
 import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.gateway.fix.MessageFields;
 import io.tidemark.gateway.fix.MessageStore;
@@ -60,6 +61,7 @@ public final class FixConnection implements ConnectionListener {
     private boolean isClosing;
     private int remainingHeartbeatCount;
     private String senderCompId = "";
+    private long logonSeqNum;
 
     private record User(int member, Principal principal, String token, CommandGate gate) {
         @Override
@@ -115,8 +117,11 @@ public final class FixConnection implements ConnectionListener {
                     submitFinalHeartbeat();
                     remainderLength = parser.getRemainderLength();
                 } else if (result == MessageParser.Result.MESSAGE) {
-                    user = user != null ? user : authenticateLogon(parser.getFields());
-                    if (!trySubmitMessage(user, nowNs)) {
+                    if (user == null) {
+                        user = authenticateLogon(parser.getFields());
+                        checkUsername(user, parser.getFields());
+                    }
+                    if (!isClosing && !trySubmitMessage(user, nowNs)) {
                         input.position(start);
                         return false;
                     }
@@ -178,15 +183,39 @@ public final class FixConnection implements ConnectionListener {
         requireNonNull(user).gate().onApplied(REQUESTS_PER_MESSAGE, service.getNowNs());
     }
 
-    /**
-     * Only the log may assign a number of the session, and QuickFIX C++ skips one stored report for each Logout that has
-     * none. So the cause goes to the node's log, and the client gets no message.
-     */
     @Override
     public void onRefused(String cause) {
         refusalLog.accept(
                 "SenderCompID " + Decimals.quote(senderCompId) + (user == null ? "" : " of " + user) + ": " + cause);
         close();
+    }
+
+    @Override
+    public void onRefusedWithLogout(long seqNum, String cause) {
+        MessageFramer logonFramer = requireNonNull(framer);
+        if (logonFramer.canWriteHeader()) {
+            logonFramer.beginHeader(FIX44MsgTypes.Logout, seqNum, service.getWallTimeMs());
+            logonFramer.writeMessage(
+                    new FieldWriter().addText(FIX44Tags.Text, cause).encode(), output);
+        }
+        onRefused(cause);
+    }
+
+    @Override
+    public void onRefusedWithReject(String cause) {
+        MessageFramer logonFramer = requireNonNull(framer);
+        if (logonFramer.canWriteHeader() && sessionOutput == null) {
+            long wallTimeMs = service.getWallTimeMs();
+            logonFramer.beginDuplicateHeader(FIX44MsgTypes.Reject, 1, wallTimeMs, wallTimeMs);
+            logonFramer.writeMessage(
+                    new FieldWriter()
+                            .addInteger(FIX44Tags.RefSeqNum, logonSeqNum)
+                            .addChar(FIX44Tags.RefMsgType, FIX44MsgTypes.Logon)
+                            .addText(FIX44Tags.Text, cause)
+                            .encode(),
+                    output);
+        }
+        onRefused(cause);
     }
 
     @Override
@@ -233,12 +262,17 @@ public final class FixConnection implements ConnectionListener {
         if (principal == null || principal.role() != UserRole.MEMBER) {
             throw new ProtocolException("tag " + FIX44Tags.Password + " must be the token of a member");
         }
-        if (logon.findValue(FIX44Tags.Username) != null
-                && !getText(logon, FIX44Tags.Username).equals(principal.name())) {
-            throw new ProtocolException("tag " + FIX44Tags.Username + " must be the member to which the token belongs");
-        }
+        int seqNumIndex = logon.findIndex(FIX44Tags.MsgSeqNum, 0);
+        logonSeqNum = seqNumIndex < 0 ? 0 : Math.max(0, logon.parseNumber(seqNumIndex));
         int member = service.getReferenceData().requireMember(principal.name());
         return new User(member, principal, token, service.openGate(principal));
+    }
+
+    private void checkUsername(User sender, MessageFields logon) {
+        if (logon.findValue(FIX44Tags.Username) != null
+                && !logon.hasValue(FIX44Tags.Username, sender.principal().name())) {
+            onRefusedWithReject("tag " + FIX44Tags.Username + " must be the member to which the token belongs");
+        }
     }
 
     /** A deferred command may be the disconnect of the same session, which its next Logon must not overtake. */

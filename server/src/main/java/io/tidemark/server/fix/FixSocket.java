@@ -107,7 +107,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
         isReading = connection.readMessages(input, nowNs);
         Principal user = connection.findUser();
         if (user != null && reservation != null && !reservation.tryAssignUser(user)) {
-            connection.onRefused(InputBudget.EXHAUSTION_MESSAGE);
+            connection.onRefusedWithReject(InputBudget.EXHAUSTION_MESSAGE);
         }
         return input.position() > start;
     }

@@ -18,6 +18,11 @@ public final class MessageFramer {
         this.targetCompId = targetCompId;
     }
 
+    /** Returns false if a CompID is too long for a header. */
+    boolean canWriteHeader() {
+        return Math.max(senderCompId.length(), targetCompId.length()) <= FieldWriter.MAX_VALUE_LENGTH;
+    }
+
     /** Starts the header of the next message. The caller may add optional header fields. */
     public FieldWriter beginHeader(char type, long seqNum, long sendingTimeMs) {
         return header.begin()
@@ -26,6 +31,13 @@ public final class MessageFramer {
                 .addText(FIX44Tags.TargetCompID, targetCompId)
                 .addInteger(FIX44Tags.MsgSeqNum, seqNum)
                 .addTimestamp(FIX44Tags.SendingTime, sendingTimeMs);
+    }
+
+    /** A client rejects a duplicate that seems older than its original, as it would if this leader's clock lags. */
+    void beginDuplicateHeader(char type, long seqNum, long originalTimeMs, long wallTimeMs) {
+        beginHeader(type, seqNum, Math.max(originalTimeMs, wallTimeMs))
+                .addChar(FIX44Tags.PossDupFlag, 'Y')
+                .addTimestamp(FIX44Tags.OrigSendingTime, originalTimeMs);
     }
 
     /** {@code output} needs room for {@link FixLimits#MAX_MESSAGE_LENGTH} bytes. */

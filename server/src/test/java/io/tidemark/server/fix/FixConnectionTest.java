@@ -49,6 +49,7 @@ class FixConnectionTest {
     private SimulatedServers servers;
     private long connectionCount;
     private long clockSkewMs;
+    private String senderCompId = "TRADER";
     private final List<String> refusals = new ArrayList<>();
 
     private final class Client {
@@ -103,7 +104,6 @@ class FixConnectionTest {
         "A, '', tag 554 is missing",
         "A, 554=wrong|, tag 554 must be the token of a member",
         "A, 554=%2$s|, tag 554 must be the token of a member",
-        "A, 553=BETA|554=%s|, tag 553 must be the member",
         "D, 554=%s|, the first message must be a Logon",
     })
     void unauthenticatedLogonGetsNoMessageAndItsCauseIsLogged(String type, String fields, String expectedText) {
@@ -130,19 +130,47 @@ class FixConnectionTest {
     }
 
     @Test
-    void duplicateIdentityGetsNoMessage() {
+    void duplicateIdentityGetsARejectThatNoEngineCounts() {
         logOn();
 
-        assertThat(new Client().exchangeText(formatLogon(2))).isEmpty();
+        assertThat(new Client().exchangeText(formatLogon(2)))
+                .singleElement()
+                .asString()
+                .contains("|35=3|", "|34=1|", "|43=Y|122=", "|45=2|", "already logged on");
         assertThat(refusals).singleElement().asString().contains("already logged on");
     }
 
     @Test
-    void logonWithAStaleSendingTimeIsRefused() {
+    void logonWithAnotherMembersUsernameGetsAReject() {
+        String logon = formatMessage("A", 1, "98=0|108=30|553=BETA|554=" + servers.getToken("ALPHA") + "|");
+
+        assertThat(new Client().exchangeText(logon + formatOrder(2)))
+                .singleElement()
+                .asString()
+                .contains("|35=3|", "tag 553 must be the member");
+        logOn();
+    }
+
+    @Test
+    void logonWithAStaleSendingTimeGetsALogout() {
         clockSkewMs = -122_000;
 
-        assertThat(new Client().exchangeText(formatLogon(1))).isEmpty();
+        assertThat(new Client().exchangeText(formatLogon(1)))
+                .singleElement()
+                .asString()
+                .contains("|35=5|", "tag 52 differs from the gateway's clock");
         assertThat(refusals).singleElement().asString().contains("tag 52");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"65, 1", "300, 0"})
+    void logonWithALongSenderCompIdGetsALogoutIfAHeaderCanHoldTheId(int length, int expectedCount) {
+        senderCompId = "x".repeat(length);
+
+        assertThat(new Client().exchangeText(formatLogon(1)))
+                .hasSize(expectedCount)
+                .allMatch(message -> message.contains("|35=5|") && message.contains("tag 49"));
+        assertThat(refusals).singleElement().asString().contains("tag 49");
     }
 
     @Test
@@ -463,7 +491,7 @@ class FixConnectionTest {
         String sendingTime = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss", Locale.ROOT)
                 .withZone(ZoneOffset.UTC)
                 .format(Instant.ofEpochMilli(service.getWallTimeMs() + clockSkewMs));
-        String fields = "35=" + type + "|49=TRADER|56=TIDEMARK|34=" + seqNum + "|52=" + sendingTime + "|" + body;
+        String fields = "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + seqNum + "|52=" + sendingTime + "|" + body;
         String message = "8=FIX.4.4|9=" + fields.length() + "|" + fields;
         return message + "10=%03d|".formatted(message.replace('|', '\1').chars().sum() % 256);
     }
