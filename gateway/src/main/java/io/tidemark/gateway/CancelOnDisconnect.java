@@ -128,9 +128,7 @@ final class CancelOnDisconnect {
             clients.forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
         }
         nextExpiryNs = input.readLong();
-        if (Snapshots.getVersion(input) >= 4) {
-            lastWaitTimeNs = input.readLong();
-        }
+        lastWaitTimeNs = input.readLong();
     }
 
     private void expireMissingClients(long nowNs) {

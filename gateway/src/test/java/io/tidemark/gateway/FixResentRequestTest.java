@@ -193,7 +193,12 @@ class FixResentRequestTest extends GatewayFixture {
 
     /** B290 and B341: no request is applied after one with a higher number. */
     @ParameterizedTest
-    @CsvSource({"0, D|11=early" + TERMS, "1, D|11=early" + TERMS, "0, F|11=early|41=queued|55=MINI|54=1|", "0, q|11=early|530=7|"})
+    @CsvSource({
+        "0, D|11=early" + TERMS,
+        "1, D|11=early" + TERMS,
+        "0, F|11=early|41=queued|55=MINI|54=1|",
+        "0, q|11=early|530=7|"
+    })
     void restartWithoutTheFlagAtOrAboveTheExpectedNumberGetsANoticeAndRewindsNothing(
             int lostCount, String earlyRequest) {
         settleDay();

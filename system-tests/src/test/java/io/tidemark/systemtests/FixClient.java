@@ -34,6 +34,8 @@ import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import quickfix.field.MsgType;
 import quickfix.field.ResetSeqNumFlag;
+import quickfix.field.OnBehalfOfCompID;
+import quickfix.field.SenderSubID;
 import quickfix.field.TransactTime;
 
 /**
@@ -130,7 +132,9 @@ public final class FixClient implements AutoCloseable {
         message.setField(new TransactTime());
         for (String field : fields.split("\\|", -1)) {
             String[] tagAndValue = field.split("=", 2);
-            message.setString(Integer.parseInt(tagAndValue[0]), tagAndValue[1]);
+            int tag = Integer.parseInt(tagAndValue[0]);
+            boolean isHeaderField = tag == OnBehalfOfCompID.FIELD || tag == SenderSubID.FIELD;
+            (isHeaderField ? message.getHeader() : message).setString(tag, tagAndValue[1]);
         }
         session.send(message);
     }

@@ -158,7 +158,8 @@ final class FixSession {
         session.knownOutageCount = input.readLong();
         Snapshots.readEach(
                 input,
-                () -> session.massCancels.put(input.readLong(), new MassCancel(input.readUTF(), input.readUTF(), input.readChar())));
+                () -> session.massCancels.put(
+                        input.readLong(), new MassCancel(input.readUTF(), input.readUTF(), input.readChar())));
         return session;
     }
 }

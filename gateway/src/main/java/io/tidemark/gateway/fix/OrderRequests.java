@@ -12,7 +12,6 @@ import com.paritytrading.philadelphia.fix44.FIX44Tags;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
-import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderEncoder;
@@ -121,7 +120,8 @@ final class OrderRequests {
             reports.sendUnsupportedReject(session, order, unsupportedTag);
             supersedeEarlierOrder(session, order);
         } else if (account == ReferenceData.NOT_FOUND) {
-            reports.sendOrderReject(session, order, Reason.UNKNOWN_ACCOUNT, describeRemoteAccount(session, accountName));
+            reports.sendOrderReject(
+                    session, order, Reason.UNKNOWN_ACCOUNT, describeRemoteAccount(session, accountName));
             supersedeEarlierOrder(session, order);
         } else if (session.orders.getLiveOrderCount() == FixLimits.MAX_LIVE_ORDERS_PER_SESSION) {
             reports.sendOrderReject(session, order, Reason.OVERLOADED, null);
@@ -270,10 +270,8 @@ final class OrderRequests {
 
     void readSnapshot(DataInput input) throws IOException {
         lastRequestId = input.readLong();
-        if (Snapshots.getVersion(input) >= 4) {
-            dayStartTimeUs = input.readLong();
-            massCancelCount = input.readLong();
-        }
+        dayStartTimeUs = input.readLong();
+        massCancelCount = input.readLong();
     }
 
     private void readClOrdId(InboundMessage message) throws InvalidFieldException {

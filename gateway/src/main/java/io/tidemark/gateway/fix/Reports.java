@@ -105,7 +105,9 @@ final class Reports {
     }
 
     void sendStatus(FixSession session, FixOrder order, String routing, @Nullable CharSequence statusRequestId) {
-        FieldWriter report = beginReport(order, ExecTypeValues.OrderStatus).setRouting(routing).addText(FIX44Tags.ExecID, STATUS_EXEC_ID);
+        FieldWriter report = beginReport(order, ExecTypeValues.OrderStatus)
+                .setRouting(routing)
+                .addText(FIX44Tags.ExecID, STATUS_EXEC_ID);
         if (statusRequestId != null) {
             report.addText(FIX44Tags.OrdStatusReqID, statusRequestId);
         }
@@ -127,7 +129,8 @@ final class Reports {
             case DUPLICATE_ORDER_ID -> CxlRejReasonValues.DuplicateClOrdID;
             default -> CxlRejReasonValues.Other;
         };
-        FieldWriter reject = sender.beginBody().setRouting(clOrdId.routing)
+        FieldWriter reject = sender.beginBody()
+                .setRouting(clOrdId.routing)
                 .addText(FIX44Tags.OrderID, order == null ? NO_ID : formatOrderId(order))
                 .addText(FIX44Tags.ClOrdID, clOrdId)
                 .addText(FIX44Tags.OrigClOrdID, origClOrdId)
@@ -268,6 +271,7 @@ final class Reports {
                     CREDIT_UNAVAILABLE -> OrdRejReasonValues.OrderExceedsLimit;
             default -> OrdRejReasonValues.Other;
         };
-        report.addInteger(FIX44Tags.OrdRejReason, rejectReason).addText(FIX44Tags.Text, text != null ? text : getCode(reason));
+        report.addInteger(FIX44Tags.OrdRejReason, rejectReason)
+                .addText(FIX44Tags.Text, text != null ? text : getCode(reason));
     }
 }

@@ -20,7 +20,8 @@ final class Resends {
         Delivery delivery = session.delivery;
         boolean needsNotice = false;
         if (delivery.isNewConnection && resets.hasDayChanged(session)) {
-            // An engine that has restarted without ResetSeqNumFlag, or since the backup of a restored gateway, would take confirmed reports for new ones.
+            // An engine that has restarted without ResetSeqNumFlag, or since the backup of a restored gateway, would
+            // take confirmed reports for new ones.
             delivery.skipsConfirmedReports = true;
             needsNotice = firstSeqNum == 1;
         }

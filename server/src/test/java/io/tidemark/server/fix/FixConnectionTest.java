@@ -491,7 +491,8 @@ class FixConnectionTest {
         String sendingTime = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss", Locale.ROOT)
                 .withZone(ZoneOffset.UTC)
                 .format(Instant.ofEpochMilli(service.getWallTimeMs() + clockSkewMs));
-        String fields = "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + seqNum + "|52=" + sendingTime + "|" + body;
+        String fields =
+                "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + seqNum + "|52=" + sendingTime + "|" + body;
         String message = "8=FIX.4.4|9=" + fields.length() + "|" + fields;
         return message + "10=%03d|".formatted(message.replace('|', '\1').chars().sum() % 256);
     }
