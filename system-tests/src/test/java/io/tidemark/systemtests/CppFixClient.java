@@ -26,7 +26,8 @@ final class CppFixClient implements AutoCloseable {
             return startClient(logonFields, FixClient.listAddresses(cluster, 0), "");
         }
 
-        CppFixClient startClient(String logonFields, List<Endpoint> addresses, String extraSettings) throws IOException {
+        CppFixClient startClient(String logonFields, List<Endpoint> addresses, String extraSettings)
+                throws IOException {
             Path settingsFile = Files.createDirectories(storeDirectory).resolve("settings.ini");
             Files.writeString(settingsFile, """
                     [DEFAULT]
@@ -40,7 +41,8 @@ final class CppFixClient implements AutoCloseable {
                     SenderCompID=CPP
                     TargetCompID=TIDEMARK
                     """.formatted(
-                            FixClient.formatConnectionSettings(addresses), extraSettings,
+                            FixClient.formatConnectionSettings(addresses),
+                            extraSettings,
                             storeDirectory,
                             program.resolveSibling("FIX44.xml")));
             String token = cluster.getDirectory()

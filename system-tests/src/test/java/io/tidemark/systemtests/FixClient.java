@@ -33,8 +33,8 @@ import quickfix.SessionID;
 import quickfix.SessionSettings;
 import quickfix.SocketInitiator;
 import quickfix.field.MsgType;
-import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.OnBehalfOfCompID;
+import quickfix.field.ResetSeqNumFlag;
 import quickfix.field.SenderSubID;
 import quickfix.field.TransactTime;
 

@@ -145,8 +145,8 @@ class FixRecoveryTest {
         var session = new CppFixClient.Session(program, cluster, "PAUSED", storeDirectory);
         var leader = cluster.awaitLeader("gateway-0");
         try (var balancer = new FixLoadBalancer(cluster, storeDirectory);
-                CppFixClient cpp =
-                        session.startClient(FixClient.CANCEL_ON_DISCONNECT, balancer.listAddresses(), "").awaitLogon();
+                CppFixClient cpp = session.startClient(FixClient.CANCEL_ON_DISCONNECT, balancer.listAddresses(), "")
+                        .awaitLogon();
                 FixClient java = FixClient.logOn(
                         cluster, balancer.listAddresses(), "PAUSED", "JAVA", FixClient.CANCEL_ON_DISCONNECT)) {
             enterOrder(cpp, "PAUSED");

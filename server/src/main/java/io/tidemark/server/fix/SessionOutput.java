@@ -118,6 +118,21 @@ final class SessionOutput {
         if (skipsUnannouncedEviction(Math.max(seqNum, minResentSeqNum), gapEndSeqNum)) {
             hasUnannouncedLoss = true;
         } else if (gapEndSeqNum > seqNum) {
+            framer.beginDuplicateHeader(FIX44MsgTypes.SequenceReset, seqNum, wallTimeMs, wallTimeMs);
+            framer.writeMessage(
+                    gapFill.begin()
+                            .addChar(FIX44Tags.GapFillFlag, 'Y')
+                            .addInteger(FIX44Tags.NewSeqNo, gapEndSeqNum)
+                            .encode(),
+                    output);
+            resendSeqNum = gapEndSeqNum;
+        } else {
+            store.readNext(resendSeqNum++, message);
+            framer.beginDuplicateHeader(message.getType(), seqNum, message.getSendingTimeMs(), wallTimeMs);
+            framer.writeMessage(message.getBody(), output);
+        }
+    }
+
     /** The range is exclusive at its end. */
     private boolean skipsUnannouncedEviction(long firstSeqNum, long endSeqNum) {
         return Math.max(firstSeqNum, announcedReportSeqNum + 1)
@@ -134,12 +149,5 @@ final class SessionOutput {
             seqNum = store.readNext(seqNum + 1, message);
         }
         return Math.min(seqNum, resendEndSeqNum);
-    }
-
-    /** A client rejects a duplicate that seems older than its original, as it would if this leader's clock lags. */
-    private void framer.beginDuplicateHeader(char type, long seqNum, long originalTimeMs, long wallTimeMs) {
-        framer.beginHeader(type, seqNum, Math.max(originalTimeMs, wallTimeMs))
-                .addChar(FIX44Tags.PossDupFlag, 'Y')
-                .addTimestamp(FIX44Tags.OrigSendingTime, originalTimeMs);
     }
 }
