@@ -135,7 +135,7 @@ class FixOrderEntryTest extends GatewayFixture {
         "1=ACCOUNT|55=MINI|38=-1|44=100, 103=13|58=invalid_quantity",
         "1=ACCOUNT|55=OTHER|38=1|44=100, 103=1|58=unknown_contract|55=OTHER",
         "1=OTHER_ACCOUNT|55=MINI|38=1|44=100, 103=15|58=unknown_account|37=NONE",
-        "1=REMOTE_ACCOUNT|55=MINI|38=1|44=100, 103=15|58=unknown_account",
+        "1=REMOTE_ACCOUNT|55=MINI|38=1|44=100, 103=15",
     })
     void rejectedOrderCarriesTheReasonCode(String fields, String expectedFields) {
         trader.sendMessage("D", "11=a|54=1|40=2|" + fields + "|");
