@@ -34,8 +34,11 @@ struct Printer : FIX::NullApplication {
 
   void onLogon(const FIX::SessionID&) override { std::cout << "logon" << std::endl; }
 
-  void toAdmin(FIX::Message& message, const FIX::SessionID&) override {
-    if (hasType(message, FIX::MsgType_Logon)) addFields(message, logonFields);
+  void toAdmin(FIX::Message& message, const FIX::SessionID& id) override {
+    if (hasType(message, FIX::MsgType_Logon)) {
+      addFields(message, logonFields);
+      if (FIX::Session::lookupSession(id)->getExpectedTargetNum() == 1) message.setField(FIX::ResetSeqNumFlag(true));
+    }
     if (hasType(message, FIX::MsgType_Reject)) printMessage(message);
   }
 

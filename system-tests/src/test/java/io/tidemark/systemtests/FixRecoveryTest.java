@@ -103,32 +103,29 @@ class FixRecoveryTest {
 
     @Test
     void engineWhoseFirstLogonsOfTheDayWereLostGetsOnlyItsUndeliveredFill() throws Exception {
-        try (var balancer = new FixLoadBalancer(cluster, storeDirectory)) {
-            try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", storeDirectory)
-                    .startClient("")
-                    .awaitLogon()) {
-                enterOrder(client, "DAILY");
-                sellLots("DAILY", 1);
-                client.expectMessage("150=F|14=1");
-                client.logOut();
-            }
+        try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", storeDirectory)
+                .startClient("")
+                .awaitLogon()) {
+            enterOrder(client, "DAILY");
             sellLots("DAILY", 1);
-            Path prices = Files.writeString(
-                    storeDirectory.resolve("prices.csv"),
-                    "contract,settlement_price,lower_limit,upper_limit\n" + String.join(",100,50,150\n", NAMES)
-                            + ",100,50,150\n");
-            cluster.runCommand("desk", "settle", "1", "--prices", prices.toString())
-                    .assertSuccess();
-            Path nextStore = Files.createDirectory(storeDirectory.resolve("next"));
-            Files.writeString(nextStore.resolve("FIX.4.4-CPP-TIDEMARK.seqnums"), "0000000003 : 0000000001");
+            client.expectMessage("150=F|14=1");
+            client.logOut();
+        }
+        sellLots("DAILY", 1);
+        Path prices = Files.writeString(
+                storeDirectory.resolve("prices.csv"),
+                "contract,settlement_price,lower_limit,upper_limit\n" + String.join(",100,50,150\n", NAMES)
+                        + ",100,50,150\n");
+        cluster.runCommand("desk", "settle", "1", "--prices", prices.toString()).assertSuccess();
+        Path nextStore = Files.createDirectory(storeDirectory.resolve("next"));
+        Files.writeString(nextStore.resolve("FIX.4.4-CPP-TIDEMARK.seqnums"), "0000000003 : 0000000002");
 
-            // The first Logon is too low. Its Logout makes the engine reset, and the next one has 141=Y.
-            try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", nextStore)
-                    .startClient("", balancer.listAddresses(), "ResetOnLogout=Y")) {
-                client.expectMessage("34=2|150=F|14=2");
-                client.expectMessage("150=C");
-                enterOrder(client, "DAILY");
-            }
+        // The engine has counted one refusal. The next makes it reset, and then send 141=Y.
+        try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", nextStore)
+                .startClient("", FixClient.listAddresses(cluster, 0), "ResetOnLogout=Y")) {
+            client.expectMessage("34=2|150=F|14=2");
+            client.expectMessage("150=C");
+            enterOrder(client, "DAILY");
         }
     }
 
