@@ -334,14 +334,6 @@ class FixResentRequestTest extends GatewayFixture {
         next.expectMessages("35=j|379=a", "150=0|11=b");
     }
 
-    private static void expectOnlyAccepts(FixTestConnection connection, String... clOrdIds) {
-        assertThat(connection.readMessages())
-                .filteredOn(message -> message.matches("35=[83j]\\|.*") && !message.contains("|150=C|"))
-                .allMatch(message -> message.contains("|150=0|"))
-                .map(message -> message.replaceAll(".*\\|11=([^|]+)\\|.*", "$1"))
-                .containsExactly(clOrdIds);
-    }
-
     private void logOnOtherSessions(int count) {
         for (int index = 0; index < count; index++) {
             new FixTestConnection(this, MEMBER, "S" + index).logOn("").disconnect();
