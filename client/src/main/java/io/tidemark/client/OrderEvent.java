@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.core.Directory;
+import io.tidemark.client.core.WireEnums;
 import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event of an account.
+ * One event of an account. An enum is {@code NULL_VAL} if its value is from a later release.
  *
  * @param sequence the account's gapless event number, from 1
  * @param contract null if the order or its contract is unknown
@@ -42,19 +43,19 @@ public record OrderEvent(
 
     static OrderEvent decode(AccountEventDecoder event, Directory directory) {
         return new OrderEvent(
-                event.eventType(),
+                WireEnums.EVENT_TYPES.decodeValue(event.eventTypeRaw()),
                 Objects.requireNonNull(directory.findAccount(event.account())).name(),
                 event.sequence(),
                 event.orderId(),
                 event.contract() < 0
                         ? null
                         : directory.getContracts().get(event.contract()).name(),
-                event.side(),
-                event.effect(),
+                WireEnums.SIDES.decodeValue(event.sideRaw()),
+                WireEnums.EFFECTS.decodeValue(event.effectRaw()),
                 event.quantity(),
                 WireDecimals.decodePrice(event.price()),
                 FixedPoint.convertCents(event.amount()),
                 event.tradeId(),
-                event.reason());
+                WireEnums.REASONS.decodeValue(event.reasonRaw()));
     }
 }

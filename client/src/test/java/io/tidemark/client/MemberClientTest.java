@@ -14,6 +14,7 @@ import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.AccountSnapshotEncoder;
 import io.tidemark.protocol.wire.AdminCallDecoder;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
@@ -100,6 +101,35 @@ class MemberClientTest {
 
         assertThat(second.join().sequence()).isEqualTo(2);
         assertThat(events).extracting(OrderEvent::sequence).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void enumValuesOfALaterReleaseDoNotCloseTheClient() throws Exception {
+        connectClient(group.createConfig());
+        var first = placeAndExpectOrder(1);
+        var second = placeAndExpectOrder(2);
+
+        leader.sendEvent(FIRST_POSITION + 1, event -> {
+            event.requestId(clientId).sequence(1);
+            for (int offset : List.of(
+                    AccountEventEncoder.eventTypeEncodingOffset(),
+                    AccountEventEncoder.sideEncodingOffset(),
+                    AccountEventEncoder.effectEncodingOffset(),
+                    AccountEventEncoder.reasonEncodingOffset())) {
+                event.buffer().putByte(event.offset() + offset, (byte) 200);
+            }
+        });
+        leader.sendMessage(
+                new RequestResultEncoder(),
+                result -> result.requestId(clientId + 1)
+                        .buffer()
+                        .putByte(result.offset() + RequestResultEncoder.reasonEncodingOffset(), (byte) 200));
+
+        assertThat(first.join())
+                .extracting(OrderEvent::type, OrderEvent::side, OrderEvent::effect, OrderEvent::reason)
+                .containsExactly(EventType.NULL_VAL, Side.NULL_VAL, Effect.NULL_VAL, Reason.NULL_VAL);
+        assertThatThrownBy(second::join).hasCauseInstanceOf(InvalidInputException.class);
+        assertThat(client.getTermination()).isNotDone();
     }
 
     /** The group cannot tell a client that it has evicted from one whose first request was lost. */

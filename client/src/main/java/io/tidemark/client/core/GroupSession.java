@@ -227,23 +227,26 @@ final class GroupSession implements LeaderTracker.Listener {
 
     private void onRequestResult(RequestResultDecoder result) {
         if (requests.markAnswered(result.requestId())) {
-            listener.onRequestResult(group, result.requestId(), result.reason());
+            listener.onRequestResult(group, result.requestId(), WireEnums.REASONS.decodeValue(result.reasonRaw()));
         }
     }
 
     private void onTransferResult(TransferResultDecoder result) {
         var key =
                 new CallQueue.TransferKey(result.transferType(), result.member(), result.transferId(), result.amount());
-        calls.removeTransfers(key).forEach(callId -> listener.onTransferResult(callId, result.reason()));
+        calls.removeTransfers(key)
+                .forEach(
+                        callId -> listener.onTransferResult(callId, WireEnums.REASONS.decodeValue(result.reasonRaw())));
     }
 
     private void onAdminReply(AdminReplyDecoder reply) {
-        if (reply.status() == AdminStatus.RETRY) {
+        AdminStatus status = WireEnums.ADMIN_STATUSES.decodeValue(reply.statusRaw());
+        if (status == AdminStatus.RETRY) {
             calls.deferCall(reply.correlationId());
         } else if (calls.removeCall(reply.correlationId())) {
             byte[] body = new byte[reply.bodyLength()];
             reply.getBody(body, 0, body.length);
-            listener.onAdminReply(reply.correlationId(), reply.status(), body);
+            listener.onAdminReply(reply.correlationId(), status, body);
         }
     }
 

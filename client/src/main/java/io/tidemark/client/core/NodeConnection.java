@@ -178,7 +178,8 @@ final class NodeConnection implements FrameHandler {
             case NodeStatusDecoder.TEMPLATE_ID -> listener.onStatus(Messages.wrapDecoder(status, buffer, offset));
             case ProtocolErrorDecoder.TEMPLATE_ID -> {
                 var error = Messages.wrapDecoder(new ProtocolErrorDecoder(), buffer, offset);
-                throw new SessionRefusedException(error.errorCode(), error.text(), error.alternateSeeds());
+                throw new SessionRefusedException(
+                        WireEnums.ERROR_CODES.decodeValue(error.errorCodeRaw()), error.text(), error.alternateSeeds());
             }
             default -> listener.onMessage(buffer, offset, length);
         }

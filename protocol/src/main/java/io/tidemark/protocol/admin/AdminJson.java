@@ -103,6 +103,7 @@ public final class AdminJson {
     public static <R> R readResult(byte[] json, AdminRequest<R> request) {
         return MAPPER.readerFor(getResultType(request.getClass()))
                 .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                .with(EnumFeature.READ_UNKNOWN_ENUM_VALUES_AS_NULL)
                 .readValue(json);
     }
 

@@ -43,6 +43,19 @@ class AdminCodecTest {
     }
 
     @Test
+    void resultOfALaterReleaseCanHaveNewFieldsAndEnumValues() {
+        var change = new Change(1, "actor", "key", "description", Change.Status.COMPLETED, "");
+        String json = new String(AdminJson.write(change), UTF_8)
+                .replace("{", "{\"new_field\":1,")
+                .replace("completed", "new_status");
+
+        Change result = AdminJson.readResult(json.getBytes(UTF_8), new LedgerRequest.GetChange("key"));
+
+        assertThat(result.key()).isEqualTo("key");
+        assertThat(result.status()).isNull();
+    }
+
+    @Test
     void pageOfOrdersSurvivesEncoding() {
         var query = new GatewayQuery.ListOrders("M1", null, Page.Cursor.START);
         var order = new GatewayQuery.OpenOrder("A", 1, "ESH", Side.SELL, Effect.OPEN, TimeInForce.DAY, -15, 2, 1, 99);
