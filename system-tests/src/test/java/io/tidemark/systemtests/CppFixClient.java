@@ -3,6 +3,7 @@ package io.tidemark.systemtests;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,10 +23,15 @@ final class CppFixClient implements AutoCloseable {
     record Session(Path program, TestCluster cluster, String member, Path storeDirectory) {
         /** {@code logonFields} may replace the member's token. */
         CppFixClient startClient(String logonFields) throws IOException {
+            return startClient(logonFields, FixClient.listAddresses(cluster, 0), "");
+        }
+
+        CppFixClient startClient(String logonFields, List<Endpoint> addresses, String extraSettings)
+                throws IOException {
             Path settingsFile = Files.createDirectories(storeDirectory).resolve("settings.ini");
             Files.writeString(settingsFile, """
                     [DEFAULT]
-                    %s
+                    %s%s
                     StartTime=00:00:00
                     EndTime=00:00:00
                     FileStorePath=%s
@@ -35,7 +41,8 @@ final class CppFixClient implements AutoCloseable {
                     SenderCompID=CPP
                     TargetCompID=TIDEMARK
                     """.formatted(
-                            FixClient.formatConnectionSettings(FixClient.listAddresses(cluster, 0)),
+                            FixClient.formatConnectionSettings(addresses),
+                            extraSettings,
                             storeDirectory,
                             program.resolveSibling("FIX44.xml")));
             String token = cluster.getDirectory()
@@ -48,10 +55,12 @@ final class CppFixClient implements AutoCloseable {
         /** QuickFIX stores a message's sequence number only after it has passed the message to the application. */
         void awaitStoredSeqNum(String message) throws Exception {
             long seqNum = Long.parseLong(message.replaceFirst(".*\\|34=([0-9]+)\\|.*", "$1"));
+            TestCluster.waitUntil("QuickFIX has stored sequence number " + seqNum, () -> readExpectedSeqNum() > seqNum);
+        }
+
+        long readExpectedSeqNum() throws IOException {
             Path file = storeDirectory.resolve("FIX.4.4-CPP-TIDEMARK.seqnums");
-            TestCluster.waitUntil(
-                    "QuickFIX has stored sequence number " + seqNum,
-                    () -> Long.parseLong(Files.readString(file).replaceFirst(".* : ", "")) > seqNum);
+            return Long.parseLong(Files.readString(file).replaceFirst(".* : ", ""));
         }
     }
 

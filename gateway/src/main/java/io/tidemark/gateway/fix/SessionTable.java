@@ -189,12 +189,6 @@ final class SessionTable {
         removeOldestReplacedSessions();
     }
 
-    /** No client's clock has passed {@code timeUs} so far. */
-    void limitUntimedRequests(long timeUs) {
-        historyOwners.forEach(
-                session -> session.maxUntimedRequestTimeUs = Math.min(session.maxUntimedRequestTimeUs, timeUs));
-    }
-
     void enforceOutOfOrderLimit() {
         evictExcess(
                 sessions,
@@ -280,7 +274,6 @@ final class SessionTable {
                 session.delivery.lastReportSeqNum = session.store.getNextSeqNum();
             }
             session.store.evictAllMessages(session.isDropCopy ? 1 : 0);
-            session.clearSequenceStart();
             sessions.remove(session);
             getSessions(member).remove(session);
             historyOwners.remove(session);
@@ -301,8 +294,7 @@ final class SessionTable {
                 .limit(excessCount)
                 .collect(Collectors.toSet());
         for (FixSession session : removedSessions) {
-            session.mergeAppliedRequests();
-            session.raiseResendCutoff(Math.max(session.appliedRequests.mergedTimeUs, session.maxUntimedRequestTimeUs));
+            session.raiseResendCutoff(session.lastRequestTimeUs);
             resendCutoffTimesUs.merge(session.member, session.resendCutoffTimeUs, Math::max);
         }
         historyOwners.removeAll(removedSessions);

@@ -4,6 +4,7 @@ import static io.tidemark.upgrade.PrivateFields.getField;
 
 import io.tidemark.frozen.v040.escrow.Holder;
 import io.tidemark.frozen.v040.gateway.fix.FixAcceptor;
+import io.tidemark.frozen.v040.gateway.fix.FixSection;
 import io.tidemark.frozen.v040.margin.settings.ExchangeSettings;
 import io.tidemark.frozen.v040.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Snapshots;
@@ -39,8 +40,9 @@ public final class GatewayImporter {
         getField(gateway, "closeCancels", CloseCancels.class).writeSnapshot(output);
         getField(gateway, "reserveReviews", ReserveReviews.class).writeSnapshot(output);
         getField(gateway, "fillAcks", FillAcks.class).writeSnapshot(output);
-        getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class).writeSnapshot(output);
-        getField(gateway, "fixAcceptor", FixAcceptor.class).writeSnapshot(output);
+        CancelOnDisconnectSection.writeSnapshot(
+                getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class), output);
+        FixSection.writeSnapshot(getField(gateway, "fixAcceptor", FixAcceptor.class), output);
         getField(gateway, "cancelScan", CancelScan.class).writeSnapshot(output);
         getField(gateway, "massCancelConfirmations", MassCancelConfirmations.class)
                 .writeSnapshot(output);
