@@ -65,10 +65,13 @@ final class AccountState {
     /** What the need exceeded the reserve by at the latest resize. */
     long unfundedReserve;
 
-    /** The part of {@link #unfundedReserve} that orders from before a fence or an upgrade may keep. The shard withholds it from grants. */
+    /** The part of {@link #unfundedReserve} that the orders may keep, because the shard withholds it from grants. */
     long carriedDeficit;
 
-    /** Whether the rest of it is a lack of funds. Otherwise an earlier bound proves that the reserve suffices. */
+    /** Whether that is what the need exceeds the relaxed need by. Otherwise it is of orders from before a fence or an upgrade. */
+    boolean isRelaxed;
+
+    /** Whether the rest of the deficit is a lack of funds. Otherwise an earlier bound proves that the reserve suffices. */
     boolean isDeficitDue;
 
     boolean isLinear;
@@ -94,6 +97,9 @@ final class AccountState {
 
     /** The part of the reserve that a shortfall is releasing, and that funds no further order. */
     long revokedReserve;
+
+    /** Owned by {@link LossHolds}. */
+    long lossHold;
 
     /** The number of operators' changes that await the funding of its orders. Owned by {@link ReserveReviews}. */
     int awaitingChangeCount;
@@ -175,7 +181,7 @@ final class AccountState {
 
     /** Returns false if the end of an order can change nothing about the reserve. */
     boolean hasReserve() {
-        return getReserve() > 0 || unfundedReserve > 0 || isExitingSpread;
+        return getReserve() > 0 || unfundedReserve > 0 || lossHold > 0 || isExitingSpread;
     }
 
     boolean hasRetainedCloses() {
@@ -194,13 +200,15 @@ final class AccountState {
                 || (bisectedOrderKey | fencedOrderCount | claimedReserve) != 0;
         output.writeBoolean(isUsed);
         if (isUsed) {
-            Snapshots.writeLongs(output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve);
+            Snapshots.writeLongs(
+                    output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve, lossHold);
             Snapshots.writeLongs(output, hasConfirmedLots ? marginVersion : -1, hedgeCredit, linearSlack, orderedBound);
             Snapshots.writeLongs(output, bisectedOrderKey, claimedReserve, claimedReserve > 0 ? reserveDeadlineNs : 0);
             Snapshots.writeEach(output, retainedKeys == null ? List.<Long>of() : retainedKeys, output::writeLong);
             output.writeInt(fencedOrderCount);
             output.writeBoolean(isLarge);
             output.writeBoolean(isLinear);
+            output.writeBoolean(isRelaxed);
             output.writeBoolean(isDeficitDue);
             output.writeBoolean(hasUnconfirmedLots);
             output.writeBoolean(claimedReserve > 0 && followsEarlierRequest);
@@ -214,6 +222,7 @@ final class AccountState {
             unfundedReserve = input.readLong();
             carriedDeficit = input.readLong();
             revokedReserve = input.readLong();
+            lossHold = input.readLong();
             marginVersion = input.readLong();
             hedgeCredit = input.readLong();
             linearSlack = input.readLong();
@@ -227,6 +236,7 @@ final class AccountState {
             fencedOrderCount = input.readInt();
             isLarge = input.readBoolean();
             isLinear = input.readBoolean();
+            isRelaxed = input.readBoolean();
             isDeficitDue = input.readBoolean();
             hasUnconfirmedLots = input.readBoolean();
             followsEarlierRequest = input.readBoolean();

@@ -10,8 +10,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ final class CloseCancels {
         PositionStore keptClosingLots = new PositionStore();
         PositionStore keptOpeningLots = new PositionStore();
 
-        final LongArrayList keptRetainedKeys = new LongArrayList();
+        /** In cents. */
+        PositionStore keptRetentions = new PositionStore();
 
         long maxCents;
         Reason reason = Reason.NONE;
@@ -53,6 +54,7 @@ final class CloseCancels {
     private final ReserveNeeds needs;
     private final StepPacer pacer;
     private final EngineChannels engines;
+    private final RelayedCancels relayedCancels;
 
     /** At most one for each account. They take turns. */
     private final Queue<Review> reviews = new ArrayDeque<>();
@@ -63,7 +65,9 @@ final class CloseCancels {
             Holder holder,
             ReserveNeeds needs,
             StepPacer pacer,
-            EngineChannels engines) {
+            EngineChannels engines,
+            RelayedCancels relayedCancels) {
+        this.relayedCancels = relayedCancels;
         this.contracts = contracts;
         this.orders = orders;
         this.holder = holder;
@@ -96,6 +100,16 @@ final class CloseCancels {
         return !reviews.isEmpty();
     }
 
+    /** Returns whether the account has orders that are being cancelled, and the engines have confirmed all of those cancels through a shard. */
+    boolean areCancelsRelayed(AccountState account) {
+        List<Order> endingOrders = isActive()
+                ? List.of()
+                : orders.streamOrders(account)
+                        .filter(order -> order.isCountedByReserve() && order.isBeingCancelled())
+                        .toList();
+        return !endingOrders.isEmpty() && endingOrders.stream().noneMatch(relayedCancels::canTrade);
+    }
+
     /** Uses half of a step, so that other large operations go on. */
     void runStep() {
         Review review = reviews.remove();
@@ -121,7 +135,7 @@ final class CloseCancels {
             Snapshots.writeEach(output, review.keys, output::writeLong);
             review.keptClosingLots.writeTo(output);
             review.keptOpeningLots.writeTo(output);
-            Snapshots.writeEach(output, review.keptRetainedKeys, output::writeLong);
+            review.keptRetentions.writeTo(output);
             output.writeLong(review.maxCents);
             output.writeShort(review.reason.value());
             output.writeBoolean(review.isRepeatDue);
@@ -134,7 +148,7 @@ final class CloseCancels {
             Snapshots.readEach(input, () -> review.keys.add(input.readLong()));
             review.keptClosingLots = PositionStore.readFrom(input);
             review.keptOpeningLots = PositionStore.readFrom(input);
-            Snapshots.readEach(input, () -> review.keptRetainedKeys.addLong(input.readLong()));
+            review.keptRetentions = PositionStore.readFrom(input);
             review.maxCents = input.readLong();
             review.reason = Reason.get(input.readShort());
             review.isRepeatDue = input.readBoolean();
@@ -146,7 +160,7 @@ final class CloseCancels {
         review.isRepeatDue = false;
         review.keptClosingLots = new PositionStore();
         review.keptOpeningLots = new PositionStore();
-        review.keptRetainedKeys.clear();
+        review.keptRetentions = new PositionStore();
         orders.streamOrders(review.account)
                 .filter(Order::isCountedByReserve)
                 .sorted(Comparator.comparing((Order order) -> canCancel(review, order))
@@ -165,7 +179,7 @@ final class CloseCancels {
         if (need > review.maxCents && canCancel(review, order)) {
             addKeptLots(review, order, -1);
             if (need > computeKeptNeed(review)) {
-                engines.requestRemoval(order, review.reason);
+                engines.requestRemoval(order, order.epoch == holder.getEpoch() ? review.reason : Reason.GATEWAY_FENCED);
             } else {
                 addKeptLots(review, order, 1);
             }
@@ -174,25 +188,18 @@ final class CloseCancels {
     }
 
     private boolean canCancel(Review review, Order order) {
-        return order.epoch == holder.getEpoch()
-                && (review.reason == Reason.SHORTFALL
-                        || review.account.awaitingChangeCount > 0
-                        || engines.isResponsive(order.contract));
+        return review.account.awaitingChangeCount > 0
+                || (order.epoch == holder.getEpoch()
+                        && (review.reason == Reason.SHORTFALL || engines.isResponsive(order.contract)));
     }
 
     private long computeKeptNeed(Review review) {
-        AccountState account = review.account;
-        needs.loadPositions(account);
-        return needs.computeNeed(
-                account,
-                review.keptClosingLots,
-                review.keptOpeningLots,
-                review.keptRetainedKeys,
-                /* further= */ null,
-                account.bisectedOrderKey);
+        needs.loadPositions(review.account);
+        return needs.computeRelaxedNeed(
+                review.account, review.keptClosingLots, review.keptOpeningLots, review.keptRetentions);
     }
 
-    private static void addKeptLots(Review review, Order order, long sign) {
+    private void addKeptLots(Review review, Order order, long sign) {
         review.keptClosingLots.addLots(
                 order.account,
                 order.contract,
@@ -200,10 +207,6 @@ final class CloseCancels {
                 order.isOpening ? 0 : sign * order.heldLots);
         review.keptOpeningLots.addLots(
                 order.account, order.contract, /* longSide= */ order.isBuy, sign * order.reservedOpeningLots);
-        if (sign < 0) {
-            review.keptRetainedKeys.removeLong(order.key);
-        } else if (review.account.isRetained(order)) {
-            review.keptRetainedKeys.addLong(order.key);
-        }
+        needs.addRetention(review.account, order, sign, review.keptRetentions);
     }
 }

@@ -12,7 +12,6 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayList;
 
@@ -29,7 +28,7 @@ import org.agrona.collections.LongArrayList;
 final class CloseReserves {
     static final long NOT_LINEAR = -1;
 
-/** A confirmation takes time linear in the portfolio, here and at the shard. */
+    /** A confirmation takes time linear in the portfolio, here and at the shard. */
     private static final long LARGE_CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long UNKNOWN_CARRIED_DEFICIT = Long.MAX_VALUE;
@@ -40,7 +39,9 @@ final class CloseReserves {
         /** Releases what only the linear need requires. */
         TIGHT,
         /** Like {@link #ORDINARY}, without a budget for the bisection. Any deficit awaits funding. */
-        REVIEW
+        REVIEW,
+        /** Like {@link #REVIEW}, and keeps only the relaxed need. The rest becomes the carried deficit. */
+        RELAXED
     }
 
     private final AccountStates accounts;
@@ -152,15 +153,21 @@ final class CloseReserves {
         }
     }
 
-    /** Bisects the leg of the account's oldest retained close, unless it has a bisected order. Returns whether that lowers the deficit. */
-    boolean tryBisectRetainedClose(AccountState account) {
-        long previousDeficit = account.unfundedReserve;
-        if (account.bisectedOrderKey == ReserveNeeds.NO_LEG && account.hasRetainedCloses()) {
-            account.bisectedOrderKey =
-                    Objects.requireNonNull(account.retainedKeys).getLong(0);
-            resizeReserve(account, Resize.REVIEW);
+    /** Follows the failure of a claim. Returns whether the relaxed need lowers the deficit. */
+    boolean tryRelaxReserve(AccountState account) {
+        long previousDeficit = account.unfundedReserve - account.carriedDeficit;
+        resizeReserve(account, Resize.RELAXED);
+        return account.unfundedReserve - account.carriedDeficit < previousDeficit;
+    }
+
+    /** Has the shard withhold {@code cents} for the losses of the account's closes. */
+    void setLossHold(AccountState account, long cents) {
+        if (cents != account.lossHold) {
+            account.lossHold = cents;
+            confirmed.beginConfirmation(account, holder.getEpoch());
+            confirmed.endConfirmation(
+                    account, /* withheldChange= */ 0, /* spentReserve= */ 0, /* hasNewCarriedDeficit= */ true);
         }
-        return account.unfundedReserve < previousDeficit;
     }
 
     /** Follows the addition of {@code lots} to an order, for which the caller has taken {@code cents} from the slice. */
@@ -241,7 +248,7 @@ final class CloseReserves {
 
     /** Resizes the reserve after new marks or terms, so that {@link #awaitsFunding} shows any deficit. */
     void reviewReserve(AccountState account) {
-        resizeReserve(account, Resize.REVIEW);
+        resizeReserve(account, account.isRelaxed ? Resize.RELAXED : Resize.REVIEW);
     }
 
     /** Like {@link #reviewReserve}, and takes the credit that new spreads add to {@code previousCredit} for the reserve. */
@@ -268,7 +275,7 @@ final class CloseReserves {
         margins.sampleMarks();
         for (AccountState account : member.accounts) {
             if (account.getReserve() > 0 || account.hasUnconfirmedLots) {
-                resizeReserve(account, Resize.TIGHT);
+                resizeReserve(account, Resize.RELAXED);
             }
         }
     }
@@ -307,6 +314,7 @@ final class CloseReserves {
         account.unfundedReserve = 0;
         account.isDeficitDue = false;
         account.carriedDeficit = 0;
+        account.isRelaxed = false;
         account.bisectedOrderKey = ReserveNeeds.NO_LEG;
         account.retainedKeys = null;
     }
@@ -368,10 +376,8 @@ final class CloseReserves {
         exits.readSnapshot(input, accounts);
     }
 
-    /** A step is measured by the requirement, so it counts all released margin, which a higher mark raises above the retained one. */
     private boolean allowsDeficit(AccountState account) {
-        long unretainedCents = account.isExitingSpread ? needs.sumUnretainedMargin(account) : 0;
-        return exits.allowsDeficit(account, Math.max(0, account.unfundedReserve - unretainedCents));
+        return exits.allowsDeficit(account, account.unfundedReserve - account.carriedDeficit);
     }
 
     private long resizeReserve(AccountState account, Resize kind) {
@@ -390,7 +396,7 @@ final class CloseReserves {
     private long resizeReserve(AccountState account, Resize kind, long previousCredit) {
 
         boolean isDeficitDue =
-                kind == Resize.REVIEW || account.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
+                isReview(kind) || account.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
         confirmed.beginConfirmation(account, holder.getEpoch());
         if (account.hasUnconfirmedLots) {
             account.hasUnconfirmedLots = false;
@@ -405,7 +411,7 @@ final class CloseReserves {
         long need = ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0);
         long idleCents = getIdleFunds(account);
         boolean isLinear = account.isLarge
-                && kind != Resize.TIGHT
+                && (kind == Resize.ORDINARY || kind == Resize.REVIEW)
                 && idleCents > 0
                 && account.carriedDeficit == 0
                 && 2 * (need - Math.min(covered, account.getReserve())) <= idleCents;
@@ -420,19 +426,25 @@ final class CloseReserves {
             covered = Math.max(covered, need);
         }
         setLinear(account, isLinear);
-        long releasedCents = applyNeed(account, need, covered);
+        long relaxedNeed = need;
+        if (kind == Resize.RELAXED && need > 0) {
+            needs.loadPositions(account);
+            relaxedNeed = Math.min(need, needs.computeRelaxedNeed(account));
+        }
+        long releasedCents =
+                applyNeed(account, need, relaxedNeed, covered, /* replacesRelaxation= */ kind == Resize.RELAXED);
         account.isDeficitDue = isDeficitDue && account.unfundedReserve > account.carriedDeficit;
         if (account.isExitingSpread) {
-            exits.reviewExit(account, account.unfundedReserve);
+            exits.reviewExit(account, account.unfundedReserve - account.carriedDeficit);
         }
-        hasNewDeficit |= awaitsFunding(account);
+        hasNewDeficit |= awaitsFunding(account) || (!isReview(kind) && (account.isRelaxed || account.lossHold > 0));
         return releasedCents;
     }
 
     /** Without a budget for the bisection, the earlier bound stays in force until the next review. */
     private long computeLiveNeed(AccountState account, Resize kind, long covered) {
         long key = account.bisectedOrderKey;
-        if (key == ReserveNeeds.NO_LEG || kind == Resize.REVIEW || ReserveNeeds.tryChargeBisection(account, nowNs)) {
+        if (key == ReserveNeeds.NO_LEG || isReview(kind) || ReserveNeeds.tryChargeBisection(account, nowNs)) {
             return needs.computeNeed(account, /* further= */ null, key);
         }
         account.marginVersion = margins.getVersion() - 1;
@@ -442,9 +454,10 @@ final class CloseReserves {
                 Math.max(0, covered + account.unfundedReserve));
     }
 
-    /** Ends the confirmation with a reserve of {@code need}, up to {@code covered}. Returns the cents that become idle. */
-    private long applyNeed(AccountState account, long need, long covered) {
-        long reserve = Math.max(0, Math.min(need, covered));
+    /** Ends the confirmation with a reserve of {@code relaxedNeed}, up to {@code covered}. Returns the cents that become idle. */
+    private long applyNeed(
+            AccountState account, long need, long relaxedNeed, long covered, boolean replacesRelaxation) {
+        long reserve = Math.max(0, Math.min(relaxedNeed, covered));
         long excess = Math.max(0, account.closeReserve - reserve);
         // The rest pays for the credit that the fills have removed, so no order may reuse it.
         long releasedCents = Math.min(excess, Math.max(0, covered - reserve));
@@ -454,6 +467,11 @@ final class CloseReserves {
         account.carriedDeficit = previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT
                 ? Math.max(0, need - reserve - account.unfundedReserve)
                 : Math.min(previousCarriedDeficit, need - reserve);
+        if (replacesRelaxation && (account.isRelaxed || need - relaxedNeed >= account.carriedDeficit)) {
+            account.carriedDeficit = need - relaxedNeed;
+            account.isRelaxed = true;
+        }
+        account.isRelaxed &= account.carriedDeficit > 0;
         account.unfundedReserve = need - reserve;
         boolean hasNewCarriedDeficit = account.carriedDeficit != previousCarriedDeficit;
         confirmed.endConfirmation(account, withheldChange, excess - releasedCents, hasNewCarriedDeficit);
@@ -496,6 +514,10 @@ final class CloseReserves {
     private void addEstimate(GatewayMember member, long cents) {
         member.linearReserve += cents;
         holder.setEstimate(member.getFundsSlice(), member.linearReserve);
+    }
+
+    private static boolean isReview(Resize kind) {
+        return kind == Resize.REVIEW || kind == Resize.RELAXED;
     }
 
     private static long getIdleFunds(AccountState account) {

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.FixedMessage;
@@ -117,7 +118,7 @@ final class ConfirmedPositions {
             message.getEncoder()
                     .withheldChange(withheldChange)
                     .spentReserve(spentReserve)
-                    .carriedDeficit(account.carriedDeficit)
+                    .carriedDeficit(MarginMath.capCents(account.carriedDeficit + account.lossHold))
                     .complete(Flag.TRUE);
             message.sendTo(layout.getShardGroup(account.member.shard));
         }

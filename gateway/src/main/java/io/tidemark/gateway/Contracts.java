@@ -99,6 +99,23 @@ final class Contracts {
                 computeLoss(contract, isBuy, price), portfolio.getLotMargin(contract));
     }
 
+    /** Returns the highest {@link #computeUncoveredLoss} of the versions of {@code close}. */
+    long computeUncoveredLoss(Order close) {
+        long loss = computeUncoveredLoss(close.contract, close.isBuy, close.price);
+        for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
+            if (version.kind == UnconfirmedRequest.Kind.AMENDMENT && !version.isOpening) {
+                loss = Math.max(loss, computeUncoveredLoss(close.contract, close.isBuy, version.price));
+            }
+        }
+        return loss;
+    }
+
+    /** Returns what a lot of {@code close} can lose beyond its freeze and the margin that it releases, less the retained part if {@code isRetained}. */
+    long computeUnsecuredLoss(Order close, boolean isRetained) {
+        long minLotMargin = isRetained ? -portfolio.getLotMargin(close.contract) : 0;
+        return close.canRest() ? Math.max(0, computeUncoveredLoss(close) - Math.max(minLotMargin, close.lotMargin)) : 0;
+    }
+
     /** Returns the cents that a lot traded at {@code price} loses against the mark. */
     long computeLoss(int contract, boolean isBuy, long price) {
         return OffMarketLoss.computeLoss(terms.getMarginTerms(contract), isBuy, price, portfolio.getMark(contract));

@@ -1,8 +1,8 @@
 package io.tidemark.gateway;
 
 /**
- * Follows the closes that were entered or replaced during an exemption, and so secured no loss, and those whose loss a lower margin
- * no longer covers. Unless their member is exempt, {@link CancelScan} cancels each whose loss needs funds.
+ * Follows the closes that were entered or replaced during an exemption, and so secured no loss. After a revocation, {@link CancelScan}
+ * cancels each whose loss needs funds.
  */
 final class ExemptCloses {
     private final AccountStates accounts;
@@ -20,14 +20,6 @@ final class ExemptCloses {
         if (!order.isOpening && reserves.getExits().isExempt(account.member)) {
             setExempt(order, account, true);
         }
-    }
-
-    /** Follows a lower margin of the contract of {@code order}. Returns whether the order now awaits a review. */
-    boolean onMarginLowered(Order order) {
-        AccountState account = accounts.getAccount(order.account);
-        boolean isUnsecured = !order.isOpening && hasUnsecuredVersion(order, account);
-        setExempt(order, account, order.isExempt || isUnsecured);
-        return isUnsecured && awaitsReview(account.member);
     }
 
     void onOrderEnded(Order order, AccountState account) {
@@ -48,7 +40,7 @@ final class ExemptCloses {
         if (!awaitsReview(account.member)) {
             return false;
         }
-        boolean isUnfunded = !order.isOpening && hasUnsecuredVersion(order, account);
+        boolean isUnfunded = !order.isOpening && contracts.computeUnsecuredLoss(order, account.isRetained(order)) > 0;
         setExempt(order, account, isUnfunded);
         return isUnfunded;
     }
@@ -59,24 +51,6 @@ final class ExemptCloses {
             AccountState account = accounts.getAccount(order.account);
             account.member.exemptCloseCount += order.isExempt ? 1 : 0;
         }
-    }
-
-    private boolean hasUnsecuredVersion(Order close, AccountState account) {
-        for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
-            if (version.kind == UnconfirmedRequest.Kind.AMENDMENT
-                    && !version.isOpening
-                    && isUnsecured(close, account, version.price, version.lotMargin)) {
-                return true;
-            }
-        }
-        return isUnsecured(close, account, close.price, close.lotMargin);
-    }
-
-    /** The released margin that the reserve counts as retained secures no loss. */
-    private boolean isUnsecured(Order close, AccountState account, long price, long lotMargin) {
-        long uncoveredLoss = contracts.computeUncoveredLoss(close.contract, close.isBuy, price);
-        boolean hasLoss = uncoveredLoss > -contracts.getPortfolio().getLotMargin(close.contract);
-        return hasLoss && uncoveredLoss > (account.isRetained(close) ? lotMargin : Math.max(0, lotMargin));
     }
 
     private static void setExempt(Order order, AccountState account, boolean isExempt) {

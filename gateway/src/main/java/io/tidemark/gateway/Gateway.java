@@ -110,6 +110,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final CloseReserves reserves;
     private final ReserveClaims reserveClaims;
     private final ReserveChanges reserveChanges;
+    private final LossHolds lossHolds;
     private final OrderFunding funding;
     private final CloseCancels closeCancels;
     private final ExemptCloses exemptCloses;
@@ -127,6 +128,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final CancelOnDisconnect cancelOnDisconnect;
     private final RequestForwarder forwarder;
     private final EarlyRemovals earlyRemovals;
+    private final RelayedCancels relayedCancels;
+    private final OversizedOrders oversizedOrders;
     private final PositionExpiries expiredPositions;
     private final Prefetcher prefetcher;
     private final LoadShedder shedder;
@@ -176,19 +179,21 @@ public final class Gateway implements StateMachine, CommandForwarder {
         stepPermits = new StepPermits(layout, writer);
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
+        relayedCancels = new RelayedCancels(index, layout, accounts, contracts, orders, pacer, outbox);
+        oversizedOrders = new OversizedOrders(contracts, orders, engines, relayedCancels, pacer, writer);
         margins = new SampledMargins(contracts, engines, exchange.referenceData());
         var confirmed = new ConfirmedPositions(layout, accounts, positions, exchange.referenceData(), outbox);
-        reserveNeeds = new ReserveNeeds(margins, confirmed, positions, orders);
-        closeCancels = new CloseCancels(contracts, orders, holder, reserveNeeds, pacer, engines);
+        reserveNeeds = new ReserveNeeds(contracts, margins, confirmed, positions, orders);
+        closeCancels = new CloseCancels(contracts, orders, holder, reserveNeeds, pacer, engines, relayedCancels);
         var exits = new SpreadExits(settings, contracts, positions, stepPermits);
         reserves = new CloseReserves(accounts, holder, margins, confirmed, reserveNeeds, exits);
         reserveClaims = new ReserveClaims(layout, holder, reserves, closeCancels, writer);
         reserveChanges =
                 new ReserveChanges(accounts, positions, orders, holder, margins, confirmed, reserves, reserveClaims);
         exemptCloses = new ExemptCloses(accounts, contracts, reserves);
-        var cancelRelay = new CancelRelay(index, contracts, orders, holder, markProbes, closeCancels, engines, writer);
+        lossHolds = new LossHolds(accounts, contracts, orders, reserves);
         reserveReviews =
-                new ReserveReviews(accounts, margins, reserves, reserveClaims, exemptCloses, cancelRelay, writer);
+                new ReserveReviews(accounts, margins, reserves, reserveClaims, exemptCloses, lossHolds, writer);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, margins, counters);
         funding = new OrderFunding(contracts, positions, engines, credit, reserves);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
@@ -471,6 +476,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixAcceptor.endEntry();
         fixDispatcher.dispatchActions();
         cancelOnDisconnect.endEntry(nowNs);
+        oversizedOrders.endEntry(nowNs);
+        relayedCancels.endEntry(nowNs);
         cancelScan.endEntry();
         massCancelConfirmations.sendProbes();
         reserves.resizeScheduledReserves();
@@ -491,6 +498,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long controlDeadlineNs = Math.min(
                 Math.min(leases.getNextDeadlineNs(), markProbes.getNextDeadlineNs()),
                 earlyRemovals.getNextDeadlineNs());
+        controlDeadlineNs = Math.min(
+                controlDeadlineNs, Math.min(relayedCancels.getNextDeadlineNs(), oversizedOrders.getNextDeadlineNs()));
         long reserveDeadlineNs = Math.min(reserves.getNextDeadlineNs(), reserveReviews.getNextDeadlineNs());
         long scanDeadlineNs = Math.min(cancelScan.getNextDeadlineNs(), reserveDeadlineNs);
         return Math.min(Math.min(controlDeadlineNs, scanDeadlineNs), Math.min(creditDeadlineNs, sessionDeadlineNs));
@@ -526,6 +535,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         earlyRemovals.writeSnapshot(output);
         expiredPositions.writeSnapshot(output);
         shedder.writeSnapshot(output);
+        relayedCancels.writeSnapshot(output);
+        oversizedOrders.writeSnapshot(output);
     }
 
     @Override
@@ -559,6 +570,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         earlyRemovals.readSnapshot(input);
         expiredPositions.readSnapshot(input);
         shedder.readSnapshot(input);
+        relayedCancels.readSnapshot(input);
+        oversizedOrders.readSnapshot(input);
     }
 
     private boolean cancelsOnDisconnect(long clientId) {
@@ -584,7 +597,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         if (deduplicator.claimClientId(command.clientId(), command.member())) {
             cancelOnDisconnect.onConnected(
                     command.clientId(),
-                    /* detectionTimeNs= */ 0,
                     /* mayHaveOrders= */ getNextRequestId(command.clientId()) != command.clientId());
         }
     }
@@ -648,9 +660,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
                 credit.setMarginCall(status.member(), status.inMarginCall() == Flag.TRUE);
             }
-            case RelayedCancelDecoder.TEMPLATE_ID ->
-                reserveReviews.onRelayedCancelConfirmed(
-                        wrapDecoder(new RelayedCancelDecoder(), buffer, offset).changeNumber());
+            case RelayedCancelDecoder.TEMPLATE_ID -> {
+                RelayedCancelDecoder cancel = wrapDecoder(new RelayedCancelDecoder(), buffer, offset);
+                // Release 0.4.0 numbered its own.
+                if (cancel.changeNumber() == 0) {
+                    relayedCancels.onConfirmed(cancel);
+                }
+            }
             case CloseSuspensionDecoder.TEMPLATE_ID -> {
                 // Only release 0.4.0 sends it. The shard now collects the margin on which such closes rely.
             }
@@ -709,10 +725,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 }
             }
             case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
-            case ChangeEndDecoder.TEMPLATE_ID ->
-                reserveReviews.onChangeEnd(
-                        sourceGroup,
-                        wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber());
+            case ChangeEndDecoder.TEMPLATE_ID -> {
+                long changeNumber =
+                        wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber();
+                if (!oversizedOrders.tryDeferAck(sourceGroup, changeNumber)) {
+                    reserveReviews.onChangeEnd(sourceGroup, changeNumber);
+                }
+            }
             default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
         }
     }
@@ -722,38 +741,21 @@ public final class Gateway implements StateMachine, CommandForwarder {
         margins.sampleMarks();
         List<ReferenceUpdate> updates = settings.applyReferenceChange(buffer, offset);
         contracts.applySettings();
+        oversizedOrders.onUpdates(updates, getReferenceData());
         accounts.applySettings();
         reserveChanges.applyTerms(getReferenceData());
         if (getReferenceData().getSpreads().size() > previous.getSpreads().size()) {
             ExchangeSettings.announceSpreadCount(getReferenceData(), layout, writer);
         }
         // Precedes the claims of the review, which may need the margin that the shards withhold until then.
-        if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms) && !cancelUnsecuredCloses(previous)) {
+        if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
+            lossHolds.onMarginTermsChange(previous);
             ExchangeSettings.acknowledgeMarginTerms(
                     ExchangeSettings.decodeChangeNumber(buffer, offset), layout, writer);
         }
         if (updates.stream().anyMatch(Gateway::changesMargin)) {
             reserveReviews.reviewAccounts(accounts.getAccounts());
         }
-    }
-
-    /** Returns whether a margin below that of {@code previous} has left the loss of any close unsecured. */
-    private boolean cancelUnsecuredCloses(ReferenceData previous) {
-        boolean hasAny = false;
-        for (Order order : orders.listOrders()) {
-            long mark = contracts.getMark(order.contract);
-            if (!order.isOpening
-                    && contracts.computeLotMargin(order.contract, mark)
-                            < previous.computeLotMargin(order.contract, mark)
-                    && exemptCloses.onMarginLowered(order)) {
-                reserveReviews.awaitCloseReviews(accounts.getAccount(order.account).member);
-                hasAny = true;
-            }
-        }
-        if (hasAny) {
-            cancelScan.addPass();
-        }
-        return hasAny;
     }
 
     private static boolean changesMargin(ReferenceUpdate update) {

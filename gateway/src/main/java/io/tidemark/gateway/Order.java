@@ -72,7 +72,7 @@ final class Order implements GatewayLookup.OrderState {
 
     boolean isImmediateOrCancel;
 
-    /** Whether the loss of the close awaits a review, after an exemption or a lower margin rate. Owned by {@link ExemptCloses}. */
+    /** Whether a version of the close was added during an exemption, and is not reviewed. Owned by {@link ExemptCloses}. */
     boolean isExempt;
 
     /** The client's cancel that the {@code cancelled} event will answer, or 0. */

@@ -97,8 +97,8 @@ final class OrderFunding {
             return outcome;
         }
         credit.abandonClaim(request, account);
-        long deficit = account.unfundedReserve;
-        long increase = Math.max(0, request.need - account.getReserve() - deficit);
+        long deficit = account.unfundedReserve - account.carriedDeficit;
+        long increase = Math.max(0, request.need - account.getReserve() - account.unfundedReserve);
         request.stepDenial = Reason.NONE;
         return switch (exits.addStep(account, contract, /* isLong= */ !isBuy, lots, deficit, increase)) {
             case ADDED -> {
@@ -134,7 +134,9 @@ final class OrderFunding {
         further.setRequest(request, replaced, lots, lotMargin);
         // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
         long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
-        request.isBisected = denial != Reason.NONE && account.hasConfirmedLots && (lotMargin < 0 || account.bisectedOrderKey == ReserveNeeds.NO_LEG);
+        request.isBisected = denial != Reason.NONE
+                && account.hasConfirmedLots
+                && (lotMargin < 0 || account.bisectedOrderKey == ReserveNeeds.NO_LEG);
         request.addedReserve = denial == Reason.NONE || !account.hasConfirmedLots
                 ? reserves.computeLinearIncrease(account, further, otherCents)
                 : CloseReserves.NOT_LINEAR;
@@ -142,7 +144,8 @@ final class OrderFunding {
         request.need = 0;
         if (request.addedReserve == CloseReserves.NOT_LINEAR) {
             long bisectedKey = request.isBisected ? ReserveNeeds.FURTHER_LEG : account.bisectedOrderKey;
-            request.need = reserves.computeNeed(account, further, denial == Reason.NONE ? ReserveNeeds.NO_LEG : bisectedKey);
+            request.need =
+                    reserves.computeNeed(account, further, denial == Reason.NONE ? ReserveNeeds.NO_LEG : bisectedKey);
             request.addedReserve = reserves.toIncrease(account, further, request.need, otherCents);
         }
         boolean isBuy = further.isLong == further.isOpening;

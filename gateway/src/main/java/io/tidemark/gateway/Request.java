@@ -48,8 +48,8 @@ final class Request {
     long addedReserve;
     long need;
 
-/** Of the latest evaluation: whether the reserve counts on the retention of the margin that a close releases. */
-boolean isRetained;
+    /** Of the latest evaluation: whether the reserve counts on the retention of the margin that a close releases. */
+    boolean isRetained;
 
     /** Of the latest evaluation: whether the order becomes its account's bisected one. */
     boolean isBisected;

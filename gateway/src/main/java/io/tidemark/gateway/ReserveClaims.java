@@ -63,6 +63,11 @@ final class ReserveClaims {
         }
     }
 
+    /** Returns whether the account's deficit is only of orders that can no longer trade, although their reports are missing. */
+    boolean hasStoppedUnfundedOrders(AccountState account) {
+        return account.claimedReserve == 0 && cancels.areCancelsRelayed(account);
+    }
+
     void abandonClaim(AccountState account) {
         if (account.claimedReserve > 0) {
             holder.abandonClaim(FIRST_CLAIM_ID + account.index);
@@ -74,7 +79,7 @@ final class ReserveClaims {
     void revokeReserve(AccountState account, long cents) {
         long maxCents = Math.max(0, account.getReserve() - cents);
         account.revokedReserve = Math.max(account.revokedReserve, account.getReserve() - maxCents);
-        cancels.cancelExcess(account, maxCents + account.carriedDeficit, Reason.SHORTFALL);
+        cancels.cancelExcess(account, maxCents + getToleratedNeed(account), Reason.SHORTFALL);
     }
 
     private void claimDeficit(AccountState account, boolean followsEarlierRequest) {
@@ -101,14 +106,19 @@ final class ReserveClaims {
     }
 
     private void cancelUnfundedOrders(AccountState account, ClaimResult failure) {
-        if (reserves.tryBisectRetainedClose(account)) {
+        if (reserves.tryRelaxReserve(account)) {
             claimDeficit(account, /* followsEarlierRequest= */ false);
         } else if (reserves.awaitsFunding(account)) {
             cancels.cancelExcess(
                     account,
-                    account.getReserve() + account.carriedDeficit,
+                    account.getReserve() + getToleratedNeed(account),
                     failure == ClaimResult.DENIED ? Reason.INSUFFICIENT_FUNDS : Reason.CREDIT_UNAVAILABLE);
         }
+    }
+
+    /** The cancels judge by the relaxed need, which excludes the carried deficit of a relaxed reserve already. */
+    private static long getToleratedNeed(AccountState account) {
+        return account.isRelaxed ? 0 : account.carriedDeficit;
     }
 
     private static long getDeficit(AccountState account) {

@@ -6,6 +6,8 @@ import io.tidemark.margin.CreditRanges;
 import io.tidemark.margin.LinearBounds;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +31,23 @@ final class ReserveNeeds {
     private static final long BISECTION_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long MAX_BISECTION_CHARGE_NS = 20 * BISECTION_CHARGE_NS;
 
+    private final Contracts contracts;
     private final SampledMargins margins;
     private final ConfirmedPositions confirmed;
     private final Positions positions;
     private final OrderTable orders;
-    private final PositionStore noLots = new PositionStore();
+    private final Exposure exposure = new Exposure();
 
     /** Not replicated. */
     private long evaluationCount;
 
-    ReserveNeeds(SampledMargins margins, ConfirmedPositions confirmed, Positions positions, OrderTable orders) {
+    ReserveNeeds(
+            Contracts contracts,
+            SampledMargins margins,
+            ConfirmedPositions confirmed,
+            Positions positions,
+            OrderTable orders) {
+        this.contracts = contracts;
         this.margins = margins;
         this.confirmed = confirmed;
         this.positions = positions;
@@ -102,68 +111,91 @@ final class ReserveNeeds {
      * @param bisectedKey the key of the order whose leg is bisected, {@link #FURTHER_LEG} or {@link #NO_LEG}
      */
     long computeNeed(AccountState account, @Nullable FurtherLots further, long bisectedKey) {
-        return computeNeed(
-                account,
-                positions.getClosingLots(),
-                positions.getOpeningLots(),
-                account.retainedKeys,
-                further,
-                bisectedKey);
-    }
-
-    /** Like {@link #computeNeed(AccountState, FurtherLots, long)}, for some of the orders. {@code retainedKeys} may include ended ones. */
-    long computeNeed(
-            AccountState account,
-            PositionStore closingLots,
-            PositionStore openingLots,
-            @Nullable LongArrayList retainedKeys,
-            @Nullable FurtherLots further,
-            long bisectedKey) {
         CreditRanges ranges = margins.getCreditRanges();
         if (ranges.getMaxCredit() == 0) {
             return 0;
         }
         if (bisectedKey == FURTHER_LEG && further != null) {
             ranges.selectLeg(further.contract, further.isLong, further.isOpening);
-        } else if (bisectedKey != NO_LEG) {
-            Order bisected = orders.getByKey(bisectedKey);
-            ranges.selectLeg(bisected.contract, bisected.isLongSide(), bisected.isOpening);
         }
-        ranges.addOrders(closingLots, /* isOpening= */ false);
-        ranges.addOrders(openingLots, /* isOpening= */ true);
-        int retainedCount = retainedKeys == null ? 0 : retainedKeys.size();
-        for (int index = 0; retainedKeys != null && index < retainedCount; index++) {
-            Order close = orders.getBySlot(OrderTable.toSlot(retainedKeys.getLong(index)));
-            if (close.key == retainedKeys.getLong(index) && !close.isOpening) {
+        addOrders(ranges, bisectedKey, positions.getClosingLots(), positions.getOpeningLots());
+        LongArrayList keys = account.retainedKeys;
+        for (int index = 0; keys != null && index < keys.size(); index++) {
+            Order close = orders.getByKey(keys.getLong(index));
+            if (!close.isOpening) {
                 addRetention(ranges, close, further != null && further.replaced == close ? further : null);
             }
         }
         if (further != null) {
-            ranges.addOrder(further.contract, further.isLong, further.isOpening, further.lots);
-            if (further.replaced == null && further.lotMargin < 0 && retainedCount < MAX_RETAINED_CLOSE_COUNT) {
-                ranges.addRetention(further.contract, further.isLong, further.lots, -further.lotMargin, 0, 0);
-            }
+            addFurtherLots(ranges, further, /* canRetain= */ keys == null || keys.size() < MAX_RETAINED_CLOSE_COUNT);
         }
         return ranges.computeReserve();
     }
 
     /** Returns the need of the new order {@code further} without any other order. */
     long computeOwnNeed(AccountState account, FurtherLots further) {
-        loadPositions(account);
-        return computeNeed(account, noLots, noLots, /* retainedKeys= */ null, further, NO_LEG);
+        CreditRanges ranges = loadPositions(account);
+        addFurtherLots(ranges, further, /* canRetain= */ true);
+        return ranges.computeReserve();
     }
 
-    /** Returns what the account's retained closes release beyond their retention. */
-    long sumUnretainedMargin(AccountState account) {
-        long cents = 0;
-        for (int index = 0; account.retainedKeys != null && index < account.retainedKeys.size(); index++) {
-            Order close = orders.getByKey(account.retainedKeys.getLong(index));
-            long lotCents = margins.getMaxLotMargin(close.contract) + close.lotMargin;
-            cents += close.lotMargin < 0 && lotCents > 0
-                    ? capCents(MarginMath.multiplySaturated(close.heldLots, lotCents))
-                    : 0;
+    /**
+     * Returns the <em>relaxed</em> need of the live orders, in which every close retains what it would if it were entered now. It bisects
+     * the leg of the largest close unless the account has a bisected order. It follows {@link #loadPositions}, and visits all orders.
+     */
+    long computeRelaxedNeed(AccountState account) {
+        var retentions = new PositionStore();
+        List<Order> closes =
+                orders.streamOrders(account).filter(order -> !order.isOpening).toList();
+        closes.forEach(close -> addRetention(account, close, /* sign= */ 1, retentions));
+        if (account.bisectedOrderKey == NO_LEG) {
+            account.bisectedOrderKey = closes.stream()
+                    .max(Comparator.comparingInt(close -> close.heldLots))
+                    .map(close -> close.key)
+                    .orElse(NO_LEG);
         }
-        return cents;
+        return computeRelaxedNeed(account, positions.getClosingLots(), positions.getOpeningLots(), retentions);
+    }
+
+    /** Like {@link #computeRelaxedNeed(AccountState)}, for some of the orders. */
+    long computeRelaxedNeed(
+            AccountState account, PositionStore closingLots, PositionStore openingLots, PositionStore retentions) {
+        CreditRanges ranges = margins.getCreditRanges();
+        addOrders(ranges, account.bisectedOrderKey, closingLots, openingLots);
+        ranges.addRetentions(retentions);
+        return ranges.computeReserve();
+    }
+
+    /** Adds the cents that {@code order} retains in a relaxed need to {@code retentions}, or removes them if {@code sign} is -1. */
+    void addRetention(AccountState account, Order order, long sign, PositionStore retentions) {
+        if (!order.isOpening) {
+            long lotCents =
+                    account.isRetained(order) ? -exposure.computeFigures(order).getMaxLotMargin() : 0;
+            // An outdated mark proves nothing about a loss.
+            if (margins.isCurrent(order.contract)) {
+                lotCents = Math.max(lotCents, -contracts.computeUncoveredLoss(order));
+            }
+            lotCents = Math.max(0, Math.min(lotCents, margins.getRanges().getMinMargin(order.contract)));
+            long cents = capCents(MarginMath.multiplySaturated(order.heldLots, lotCents));
+            retentions.addLots(order.account, order.contract, order.isLongSide(), sign * cents);
+        }
+    }
+
+    private void addOrders(
+            CreditRanges ranges, long bisectedKey, PositionStore closingLots, PositionStore openingLots) {
+        if (bisectedKey > NO_LEG) {
+            Order bisected = orders.getByKey(bisectedKey);
+            ranges.selectLeg(bisected.contract, bisected.isLongSide(), bisected.isOpening);
+        }
+        ranges.addOrders(closingLots, /* isOpening= */ false);
+        ranges.addOrders(openingLots, /* isOpening= */ true);
+    }
+
+    private static void addFurtherLots(CreditRanges ranges, FurtherLots further, boolean canRetain) {
+        ranges.addOrder(further.contract, further.isLong, further.isOpening, further.lots);
+        if (canRetain && further.replaced == null && further.lotMargin < 0) {
+            ranges.addRetention(further.contract, further.isLong, further.lots, -further.lotMargin, 0, 0);
+        }
     }
 
     /** From the first unconfirmed version that retains less than the confirmed one, any version can have had fills with that less. */

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.MutableInteger;
 
 /**
  * Resizes the close reserves when their need changes without an order or a fill: after new or stale marks, margin rates or spreads, and at
@@ -28,18 +27,14 @@ final class ReserveReviews {
     private static final int MAX_RESIZES_PER_ENTRY = 64;
 
     private record PendingAck(
-            int group,
-            long changeNumber,
-            List<AccountState> unfundedAccounts,
-            List<Integer> revokedMembers,
-            MutableInteger relayedCancelCount) {}
+            int group, long changeNumber, List<AccountState> unfundedAccounts, List<Integer> revokedMembers) {}
 
     private final AccountStates accounts;
     private final SampledMargins margins;
     private final CloseReserves reserves;
     private final ReserveClaims claims;
     private final ExemptCloses exemptCloses;
-    private final CancelRelay relay;
+    private final LossHolds lossHolds;
     private final MessageWriter writer;
     private final List<PendingAck> pendingAcks = new ArrayList<>();
 
@@ -62,11 +57,11 @@ final class ReserveReviews {
             CloseReserves reserves,
             ReserveClaims claims,
             ExemptCloses exemptCloses,
-            CancelRelay relay,
+            LossHolds lossHolds,
             MessageWriter writer) {
         this.margins = margins;
         this.claims = claims;
-        this.relay = relay;
+        this.lossHolds = lossHolds;
         this.exemptCloses = exemptCloses;
         this.accounts = accounts;
         this.reserves = reserves;
@@ -99,12 +94,7 @@ final class ReserveReviews {
     /** Follows the revocation of the exemption of {@code member}. */
     void reviewMember(GatewayMember member) {
         reviewAccounts(member.accounts);
-        awaitCloseReviews(member);
-    }
-
-    /** Delays the completion of the current change until {@link ExemptCloses} has reviewed the member's closes. */
-    void awaitCloseReviews(GatewayMember member) {
-        if (exemptCloses.awaitsReview(member) && !revokedMembers.contains(member.index)) {
+        if (exemptCloses.awaitsReview(member)) {
             revokedMembers.add(member.index);
         }
     }
@@ -120,18 +110,9 @@ final class ReserveReviews {
                         .changeNumber(changeNumber)
                         .exceededLimitCount(0)
                         .complete(Flag.FALSE));
-        pendingAcks.add(
-                new PendingAck(sourceGroup, changeNumber, unfundedAccounts, revokedMembers, new MutableInteger()));
+        pendingAcks.add(new PendingAck(sourceGroup, changeNumber, unfundedAccounts, revokedMembers));
         revokedMembers = new ArrayList<>();
         unfundedAccounts = new ArrayList<>();
-    }
-
-    void onRelayedCancelConfirmed(long changeNumber) {
-        for (PendingAck ack : pendingAcks) {
-            if (ack.changeNumber() == changeNumber) {
-                ack.relayedCancelCount().decrement();
-            }
-        }
     }
 
     void runPassStep() {
@@ -149,11 +130,15 @@ final class ReserveReviews {
         for (int resizeCount = 0; nextAccountIndex >= 0 && resizeCount < MAX_RESIZES_PER_ENTRY; ) {
             if (nextAccountIndex == allAccounts.size()) {
                 nextAccountIndex = -1;
-
                 return;
             }
             AccountState account = allAccounts.get(nextAccountIndex++);
+            if (account.lossHold > 0) {
+                lossHolds.reviewHold(account);
+                resizeCount++;
+            }
             if (account.isExitingSpread
+                    || account.isRelaxed
                     || (hasHedgeWithOrders(account) && (account.isDeficitDue || reserves.isOutdated(account)))) {
                 reserves.reviewReserve(account);
                 claims.coverDeficit(account);
@@ -169,13 +154,11 @@ final class ReserveReviews {
         }
         for (int index = pendingAcks.size() - 1; index >= 0; index--) {
             PendingAck ack = pendingAcks.get(index);
-            ack.unfundedAccounts().removeIf(account -> tryEndWait(ack, account));
+            ack.unfundedAccounts().removeIf(this::tryEndWait);
             ack.revokedMembers()
                     .removeIf(
                             member -> !exemptCloses.awaitsReview(Objects.requireNonNull(accounts.findMember(member))));
-            if (ack.unfundedAccounts().isEmpty()
-                    && ack.revokedMembers().isEmpty()
-                    && ack.relayedCancelCount().get() == 0) {
+            if (ack.unfundedAccounts().isEmpty() && ack.revokedMembers().isEmpty()) {
                 ExchangeSettings.acknowledgeChange(ack.group(), ack.changeNumber(), writer);
                 pendingAcks.remove(index);
             } else {
@@ -191,7 +174,6 @@ final class ReserveReviews {
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(passTimeNs);
         output.writeInt(nextAccountIndex);
-
         output.writeInt(staleCount);
         writeAccounts(output, unfundedAccounts);
         Snapshots.writeEach(output, revokedMembers, output::writeInt);
@@ -200,7 +182,6 @@ final class ReserveReviews {
             output.writeLong(ack.changeNumber());
             writeAccounts(output, ack.unfundedAccounts());
             Snapshots.writeEach(output, ack.revokedMembers(), output::writeInt);
-            output.writeInt(ack.relayedCancelCount().get());
         });
     }
 
@@ -213,12 +194,8 @@ final class ReserveReviews {
         revokedMembers = readMembers(input);
         Snapshots.readEach(
                 input,
-                () -> pendingAcks.add(new PendingAck(
-                        input.readInt(),
-                        input.readLong(),
-                        readAccounts(input),
-                        readMembers(input),
-                        new MutableInteger(input.readInt()))));
+                () -> pendingAcks.add(
+                        new PendingAck(input.readInt(), input.readLong(), readAccounts(input), readMembers(input))));
     }
 
     private void schedulePass(long delayNs) {
@@ -229,16 +206,10 @@ final class ReserveReviews {
         return account.closingLots > 0 && (account.hasConfirmedLots || account.hasUnconfirmedLots);
     }
 
-    private boolean tryEndWait(PendingAck ack, AccountState account) {
-        boolean hasEnded = !reserves.awaitsFunding(account) || tryRelayCancels(ack, account);
+    private boolean tryEndWait(AccountState account) {
+        boolean hasEnded = !reserves.awaitsFunding(account) || claims.hasStoppedUnfundedOrders(account);
         account.awaitingChangeCount -= hasEnded ? 1 : 0;
         return hasEnded;
-    }
-
-    private boolean tryRelayCancels(PendingAck ack, AccountState account) {
-        int cancelCount = relay.relayCancels(account, ack.group(), ack.changeNumber());
-        ack.relayedCancelCount().addAndGet(cancelCount);
-        return cancelCount > 0;
     }
 
     private static void writeAccounts(DataOutput output, List<AccountState> selectedAccounts) throws IOException {

@@ -68,8 +68,9 @@ final class SampledMargins {
         return ranges;
     }
 
-    long getMaxLotMargin(int contract) {
-        return ranges.getMaxMargin(contract);
+    /** Returns whether the mark of {@code contract} is current. */
+    boolean isCurrent(int contract) {
+        return engines.isResponsive(contract);
     }
 
     LinearBounds getLinearBounds() {

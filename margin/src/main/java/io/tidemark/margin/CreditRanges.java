@@ -162,17 +162,20 @@ public final class CreditRanges {
      */
     public void addRetention(
             int contract, boolean isLong, long lots, long lotRetention, long lowLots, long lowLotRetention) {
-        if (hasOverflow() || margins.referenceData.isExpired(contract)) {
-            return;
-        }
         long high = Math.min(lotRetention, margins.minMargins[contract]);
         long low = Math.min(lowLotRetention, high);
         // A lot that does not fill removes no credit within the product.
         long sideRetention = Math.min(lots * high, lowLots * low + (lots - lowLots) * 2 * margins.maxMargins[contract]);
-        getOrAddProduct(contract).addRetainedMargin(isLong, sideRetention);
-        if (isSelected(contract, isLong, /* isOpening= */ false)) {
-            legSideRetention += sideRetention;
-            legRetention += lots * high - lowLots * (high - low);
+        addRetainedMargin(contract, isLong, sideRetention, lots * high - lowLots * (high - low));
+    }
+
+    /** Like {@link #addRetention}, for the cents by side in the account's entries. No lot of them may count more than its least margin. */
+    public void addRetentions(PositionStore cents) {
+        for (int entry = 0; entry < cents.getEntryCount(account); entry++) {
+            long longCents = cents.getEntryLongLots(account, entry);
+            long shortCents = cents.getEntryShortLots(account, entry);
+            addRetainedMargin(cents.getEntryContract(account, entry), /* isLong= */ true, longCents, longCents);
+            addRetainedMargin(cents.getEntryContract(account, entry), /* isLong= */ false, shortCents, shortCents);
         }
     }
 
@@ -183,6 +186,16 @@ public final class CreditRanges {
         }
         long reserve = Math.min(maxCredit, computeLoss());
         return Math.max(0, reserve > 0 && legLots > 0 ? Math.min(reserve, bisectLeg(reserve)) : reserve);
+    }
+
+    private void addRetainedMargin(int contract, boolean isLong, long sideCents, long legCents) {
+        if (!margins.referenceData.isExpired(contract)) {
+            getOrAddProduct(contract).addRetainedMargin(isLong, sideCents);
+            if (isSelected(contract, isLong, /* isOpening= */ false)) {
+                legSideRetention += sideCents;
+                legRetention += legCents;
+            }
+        }
     }
 
     /** Splits the filled quantity of the selected leg, always in the part with the largest reserve. */

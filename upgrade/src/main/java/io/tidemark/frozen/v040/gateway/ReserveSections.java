@@ -134,13 +134,21 @@ final class ReserveSections {
         if (isUsed) {
             long revokedReserve = Math.min(reserve, account.revokedReserve);
             Snapshots.writeLongs(
-                    output, reserve, /* withheldCredit */ 0, unfundedReserve, /* carriedDeficit */ 0, revokedReserve);
+                    output,
+                    reserve, /* withheldCredit */
+                    0,
+                    unfundedReserve, /* carriedDeficit */
+                    0,
+                    revokedReserve, /* lossHold */
+                    0);
             Snapshots.writeLongs(output, /* marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[4]);
             Snapshots.writeLongs(
                     output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);
             output.writeInt(/* retainedKeyCount */ 0);
             output.writeInt(/* fencedOrderCount */ 0);
-            output.write(/* isLarge, isLinear, isDeficitDue, hasUnconfirmedLots, followsEarlierRequest */ new byte[5]);
+            output.write(
+                    /* isLarge, isLinear, isRelaxed, isDeficitDue, hasUnconfirmedLots, followsEarlierRequest */ new byte
+                            [6]);
         }
     }
 
@@ -151,21 +159,31 @@ final class ReserveSections {
             output.writeInt(/* keyCount */ 0);
             new PositionStore().writeTo(output);
             new PositionStore().writeTo(output);
-            output.writeInt(/* keptRetainedCount */ 0);
+            new PositionStore().writeTo(output);
             output.writeLong(getField(review, "maxCents", Long.class));
             output.writeShort(getField(review, "reason", Reason.class).value());
             output.writeBoolean(/* isRepeatDue */ true);
         });
     }
 
-    /** Replaces {@code isUpgradePass}. */
     private static void writeReviews(ReserveReviews reviews, DataOutput output) throws IOException {
-        byte[] bytes = toBytes(reviews::writeSnapshot);
-        int flagOffset = Long.BYTES + Integer.BYTES;
-        output.write(bytes, 0, flagOffset);
-
+        output.writeLong(getField(reviews, "passTimeNs", Long.class));
+        output.writeInt(getField(reviews, "nextAccountIndex", Integer.class));
         output.writeInt(/* staleCount */ 0);
-        output.write(bytes, flagOffset + 1, bytes.length - flagOffset - 1);
+        writeAwaitedParties(reviews, output);
+        Snapshots.writeEach(output, listElements(reviews, "pendingAcks"), ack -> {
+            output.writeInt(getField(ack, "group", Integer.class));
+            output.writeLong(getField(ack, "changeNumber", Long.class));
+            writeAwaitedParties(ack, output);
+        });
+    }
+
+    private static void writeAwaitedParties(Object owner, DataOutput output) throws IOException {
+        Snapshots.writeEach(
+                output,
+                listElements(owner, "unfundedAccounts"),
+                account -> output.writeInt(((AccountState) account).index));
+        Snapshots.writeEach(output, listElements(owner, "revokedMembers"), member -> output.writeInt((Integer) member));
     }
 
     private static List<Object> listElements(Object owner, String field) {

@@ -1,0 +1,58 @@
+package io.tidemark.gateway;
+
+import io.tidemark.margin.MarginMath;
+import io.tidemark.margin.ReferenceData;
+
+/**
+ * A close leaves its loss to the margin that it releases. A lower margin frees part of that at the shard, so the shard <em>holds</em> what
+ * the resting closes then lose beyond their margin.
+ */
+final class LossHolds {
+    private final AccountStates accounts;
+    private final Contracts contracts;
+    private final OrderTable orders;
+    private final CloseReserves reserves;
+
+    LossHolds(AccountStates accounts, Contracts contracts, OrderTable orders, CloseReserves reserves) {
+        this.accounts = accounts;
+        this.contracts = contracts;
+        this.orders = orders;
+        this.reserves = reserves;
+    }
+
+    /** Must precede the acknowledgement of the terms that replace {@code previous}. */
+    void onMarginTermsChange(ReferenceData previous) {
+        for (AccountState account : accounts.getAccounts()) {
+            if (account.orderCount > 0) {
+                long freedCents = orders.streamOrders(account)
+                        .filter(order -> !order.isOpening)
+                        .mapToLong(close -> computeFreedMargin(close, previous))
+                        .reduce(account.lossHold, LossHolds::addCents);
+                reserves.setLossHold(account, freedCents == 0 ? 0 : Math.min(freedCents, sumUnsecuredLosses(account)));
+            }
+        }
+    }
+
+    /** Lowers the hold after closes have ended, or the marks have reached their losses. */
+    void reviewHold(AccountState account) {
+        reserves.setLossHold(account, Math.min(account.lossHold, sumUnsecuredLosses(account)));
+    }
+
+    private long computeFreedMargin(Order close, ReferenceData previous) {
+        long previousLotMargin = previous.computeLotMargin(close.contract, contracts.getMark(close.contract));
+        long lotCents = Math.max(0, previousLotMargin - contracts.getPortfolio().getLotMargin(close.contract));
+        return MarginMath.multiplySaturated(close.heldLots, lotCents);
+    }
+
+    private long sumUnsecuredLosses(AccountState account) {
+        return orders.streamOrders(account)
+                .filter(order -> !order.isOpening)
+                .mapToLong(close -> MarginMath.multiplySaturated(
+                        close.heldLots, contracts.computeUnsecuredLoss(close, account.isRetained(close))))
+                .reduce(0, LossHolds::addCents);
+    }
+
+    private static long addCents(long sum, long cents) {
+        return MarginMath.capCents(sum + MarginMath.capCents(cents));
+    }
+}
