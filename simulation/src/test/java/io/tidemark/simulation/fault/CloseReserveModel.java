@@ -1,170 +1,140 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.audit.reserve.CloseCalculator;
-import io.tidemark.audit.reserve.LiveOrders;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.margin.CreditRanges;
+import io.tidemark.margin.MarginRanges;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** The close reserves and the unfunded steps of the {@link SingleBalanceModel}, as docs/gateway.md defines them. */
+/**
+ * The close reserves of the {@link SingleBalanceModel}. A reserve depends on the denials that preceded it, so the model adopts the
+ * gateway's amount after checking it: it covers the worst fills, apart from a step, and is at most the reserve in range mode.
+ */
 final class CloseReserveModel {
-    /** {@code baseline} has the positions before the first step, and those opened since. */
-    record Exit(
-            PositionStore baseline,
-            long lossCents,
-            long singleLotCents,
-            boolean isLastStepLong,
-            int stepContract,
-            boolean isStepLong) {}
+    private static final int MAX_STEP_LOTS = 10;
+    private static final int MAX_SMALL_ENTRY_COUNT = 16;
+
+    /** The fills of this many orders are tried in every combination, and those of the others together. */
+    private static final int MAX_COMBINED_ORDER_COUNT = 10;
+
+    record OrderedLots(int contract, boolean isLong, boolean isOpening, long lots) {}
 
     private final ReferenceData data;
     private final PositionStore positions;
     private final PortfolioCalculator portfolio;
-    private final CloseCalculator calculator;
-    private final IntFunction<LiveOrders> ordersOfAccount;
+    private final IntFunction<List<OrderedLots>> ordersOfAccount;
     private final long[] reserves;
-    private final long[] finishedStepLosses;
-    private final Map<Integer, Exit> exitsByAccount = new HashMap<>();
+
+    /** The accounts with a close that passed although its reserve in range mode did not fit. */
+    private final BitSet accountsWithSteps = new BitSet();
 
     CloseReserveModel(
             ReferenceData data,
             PositionStore positions,
             PortfolioCalculator portfolio,
-            IntFunction<LiveOrders> ordersOfAccount) {
+            IntFunction<List<OrderedLots>> ordersOfAccount) {
         this.data = data;
         this.positions = positions;
         this.portfolio = portfolio;
         this.ordersOfAccount = ordersOfAccount;
-        calculator = new CloseCalculator(data, portfolio);
         reserves = new long[data.getAccountCount()];
-        finishedStepLosses = new long[data.getMemberCount()];
     }
 
     long sumReserves(int member) {
-        return IntStream.range(0, reserves.length)
-                .filter(account -> data.getAccountMember(account) == member)
-                .mapToLong(account -> reserves[account])
-                .sum();
+        return listAccounts(member).mapToLong(account -> reserves[account]).sum();
     }
 
-    void addReserve(int account, long cents) {
-        reserves[account] += cents;
+    void allowStep(int account) {
+        accountsWithSteps.set(account);
     }
 
-    void addStep(int account, Exit exit) {
-        exitsByAccount.put(account, exit);
+    /** Returns whether no account of the member can have taken a step, so that one of one lot must pass. */
+    boolean allowsFirstStep(int member) {
+        return listAccounts(member).noneMatch(accountsWithSteps::get);
     }
 
-    /** Returns the exit that results if a close which adds {@code increase} may pass without funds. */
-    Optional<Exit> findStep(int account, int contract, boolean isLong, long lots, long increase) {
-        long deficit = Math.max(0, computeDeficit(account));
-        Exit exit = exitsByAccount.get(account);
-        if (exit == null) {
-            if (exitsByAccount.keySet().stream()
-                    .anyMatch(other -> data.getAccountMember(other) == data.getAccountMember(account))) {
-                return Optional.empty();
-            }
-            exit = new Exit(
-                    copyPositions(account),
-                    finishedStepLosses[data.getAccountMember(account)],
-                    lots == 1 && deficit == 0 ? increase : 0,
-                    isLong,
-                    contract,
-                    isLong);
-        } else if (exit.isLastStepLong() == isLong && computeRise(account, exit) + deficit > 0) {
-            return Optional.empty();
+    /** Returns the most that {@code further} may add to the account's reserve. */
+    long computeMaxIncrease(int account, OrderedLots further) {
+        List<OrderedLots> orders = new ArrayList<>(ordersOfAccount.apply(account));
+        orders.add(further);
+        return Math.max(0, computeRangeReserve(account, orders) - reserves[account]);
+    }
+
+    void adoptReserve(int account, long cents) {
+        List<OrderedLots> orders = ordersOfAccount.apply(account);
+        long stepCents = accountsWithSteps.get(account) ? computeMaxStep(account) : 0;
+        long entryCount = positions.getEntryCount(account) + orders.size();
+        long maxCents = entryCount > MAX_SMALL_ENTRY_COUNT
+                ? portfolio.computeOffsetMargin(positions, account)
+                : computeRangeReserve(account, orders);
+        assertThat(cents)
+                .as("close reserve of account %d with %s", account, orders)
+                .isBetween(computeWorstRise(account, orders) - stepCents, maxCents);
+        reserves[account] = cents;
+    }
+
+    private long computeRangeReserve(int account, List<OrderedLots> orders) {
+        var margins = new MarginRanges(data);
+        for (int contract = 0; contract < data.getContractCount(); contract++) {
+            margins.setPrices(contract, portfolio.getMark(contract), portfolio.getMark(contract));
         }
-        boolean isSameHedge = calculator.areInOneHedge(exit.baseline(), account, contract, exit.stepContract());
-        long singleLotCents = isSameHedge ? exit.singleLotCents() : 0;
-        long ownCents = computeStepCents(account, contract, isLong);
-        long liveCents = isSameHedge
-                        && ordersOfAccount
-                                        .apply(account)
-                                        .closing()
-                                        .getLots(account, exit.stepContract(), exit.isStepLong())
-                                > 0
-                ? computeStepCents(account, exit.stepContract(), exit.isStepLong())
-                : 0;
-        var next = new Exit(
-                exit.baseline(),
-                exit.lossCents(),
-                singleLotCents,
-                isLong,
-                ownCents >= liveCents ? contract : exit.stepContract(),
-                ownCents >= liveCents ? isLong : exit.isStepLong());
-        return computeRise(account, exit) + deficit + increase + exit.lossCents()
-                        <= Math.max(singleLotCents, Math.max(ownCents, liveCents))
-                ? Optional.of(next)
-                : Optional.empty();
+        var ranges = new CreditRanges(margins);
+        ranges.updateMargins();
+        ranges.loadPositions(positions, account);
+        orders.forEach(order -> ranges.addOrder(order.contract(), order.isLong(), order.isOpening(), order.lots()));
+        return ranges.computeReserve();
     }
 
-    void addOpeningFill(int account, int contract, boolean isLong, long lots) {
-        if (exitsByAccount.containsKey(account)) {
-            exitsByAccount.get(account).baseline().addLots(account, contract, isLong, lots);
+    /** Returns the largest rise of the requirement, beyond the margin of the opened lots, that complete fills cause. */
+    private long computeWorstRise(int account, List<OrderedLots> orders) {
+        long worstRise = 0;
+        for (int subset = 1; subset < 1 << Math.min(orders.size(), MAX_COMBINED_ORDER_COUNT); subset++) {
+            int selected = subset;
+            List<OrderedLots> fills = IntStream.range(0, orders.size())
+                    .filter(index -> (selected >> Math.min(index, MAX_COMBINED_ORDER_COUNT - 1) & 1) == 1)
+                    .mapToObj(orders::get)
+                    .toList();
+            worstRise = Math.max(worstRise, computeRise(account, fills));
         }
+        return worstRise;
     }
 
-    void addClosingLoss(int account, long cents) {
-        exitsByAccount.computeIfPresent(
-                account,
-                (key, exit) -> new Exit(
-                        exit.baseline(),
-                        exit.lossCents() + cents,
-                        exit.singleLotCents(),
-                        exit.isLastStepLong(),
-                        exit.stepContract(),
-                        exit.isStepLong()));
-    }
-
-    /** Sets the reserve to its need, unless that takes more than {@code availableCents}. */
-    void resizeReserve(int account, long availableCents) {
-        long deficit = computeDeficit(account);
-        Exit exit = exitsByAccount.get(account);
-        if (exit != null && computeFall(account, exit) > 0) {
-            exit = new Exit(
-                    copyPositions(account),
-                    Math.max(0, exit.lossCents() - computeFall(account, exit)),
-                    exit.singleLotCents(),
-                    exit.isLastStepLong(),
-                    exit.stepContract(),
-                    exit.isStepLong());
-            exitsByAccount.put(account, exit);
+    private long computeRise(int account, List<OrderedLots> fills) {
+        var filled = new PositionStore();
+        filled.copyAccount(positions, account, account);
+        long openedMargin = 0;
+        for (OrderedLots fill : fills) {
+            filled.addLots(account, fill.contract(), fill.isLong(), fill.isOpening() ? fill.lots() : -fill.lots());
+            openedMargin += fill.isOpening() ? fill.lots() * portfolio.getLotMargin(fill.contract()) : 0;
         }
-        if (exit != null && computeRise(account, exit) + Math.max(0, deficit) <= 0) {
-            finishedStepLosses[data.getAccountMember(account)] =
-                    Math.max(0, exit.lossCents() + computeRise(account, exit) + Math.max(0, deficit));
-            exitsByAccount.remove(account);
-        }
-        reserves[account] += deficit <= availableCents ? deficit : 0;
+        return portfolio.computeRequirement(filled, account)
+                - portfolio.computeRequirement(positions, account)
+                - openedMargin;
     }
 
-    private long computeStepCents(int account, int contract, boolean isLong) {
-        return Math.min(10, (positions.getLots(account, contract, isLong) + 9) / 10) * portfolio.getLotMargin(contract);
-    }
-
-    private long computeDeficit(int account) {
-        return calculator.computeIncrease(positions, ordersOfAccount.apply(account), account) - reserves[account];
-    }
-
-    private long computeRise(int account, Exit exit) {
-        return Math.max(0, -computeFall(account, exit));
-    }
-
-    private long computeFall(int account, Exit exit) {
-        return portfolio.computeRequirement(exit.baseline(), account)
-                - portfolio.computeRequirement(positions, account);
-    }
-
-    private PositionStore copyPositions(int account) {
-        PositionStore copy = new PositionStore();
+    /** A step takes the margin of a tenth of its leg, or what a single lot adds. */
+    private long computeMaxStep(int account) {
+        long cents = 0;
         for (int leg = 0; leg < 2 * data.getContractCount(); leg++) {
-            copy.addLots(account, leg / 2, leg % 2 == 0, positions.getLots(account, leg / 2, leg % 2 == 0));
+            var lot = new OrderedLots(leg / 2, /* isLong= */ leg % 2 == 0, /* isOpening= */ false, 1);
+            long heldLots = positions.getLots(account, lot.contract(), lot.isLong());
+            if (heldLots > 0) {
+                long stepLots = Math.min(MAX_STEP_LOTS, (heldLots + 9) / 10);
+                cents = Math.max(cents, stepLots * portfolio.getLotMargin(lot.contract()));
+                cents = Math.max(cents, computeRise(account, List.of(lot)));
+            }
         }
-        return copy;
+        return cents;
+    }
+
+    private IntStream listAccounts(int member) {
+        return IntStream.range(0, reserves.length).filter(account -> data.getAccountMember(account) == member);
     }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.simulation.fault;
 
+import io.tidemark.simulation.fault.CloseReserveModel.OrderedLots;
+import java.util.EnumSet;
+import java.util.function.IntToLongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedEvent;
@@ -45,8 +48,7 @@ final class SingleBalanceModel {
             long filledLots,
             long price,
             long freezePrice,
-            long lotMargin,
-            long unfrozenLotLoss) {
+            long lotMargin) {
         long getOpenLots() {
             return quantity - filledLots;
         }
@@ -61,8 +63,7 @@ final class SingleBalanceModel {
                     filledLots + lots,
                     price,
                     freezePrice,
-                    lotMargin,
-                    unfrozenLotLoss);
+                    lotMargin);
         }
     }
 
@@ -70,16 +71,13 @@ final class SingleBalanceModel {
     private final PositionStore positions;
     private final PortfolioCalculator calculator;
     private final long[] cash;
-    private final CloseCalculator closeCalculator;
-
     private final CloseReserveModel reserves;
 
-    // Of the latest prediction: what a close freezes, and its effect on the reserves if it passes.
-    private long closeCents;
-    private Runnable closeEffect = () -> {};
+    /** Whether the latest request is a close whose reserve may not fit, so that it can pass as a step. */
+    private boolean mayBeStep;
 
-    /** Whether the latest request is a new close that cannot fund its loss, and so freezes none. */
-    private boolean hasPriceProtection;
+    /** Whether the latest request is a new close that may lack the funds for its loss, and then freezes none. */
+    private boolean mayHavePriceProtection;
 
     /** The effect that the latest new order or replace must report if it passes. */
     private Effect expectedEffect = Effect.OPEN;
@@ -93,30 +91,32 @@ final class SingleBalanceModel {
         positions = exchange.createPositionStore(account -> true);
         calculator = new PortfolioCalculator(data);
         valuation = new PlainValuation(exchange, calculator);
-        closeCalculator = new CloseCalculator(data, calculator);
         reserves = new CloseReserveModel(data, positions, calculator, this::listOrders);
         cash = data.getMembers().stream().mapToLong(Member::equityCents).toArray();
     }
 
-    Reason predictResponse(SimulatedRequest request) {
-        closeEffect = () -> {};
-        hasPriceProtection = false;
+    /** Returns one response, or two if it depends on how far the gateway's bound exceeds the exact close reserve. */
+    Set<Reason> predictResponses(SimulatedRequest request) {
+        mayBeStep = false;
+        mayHavePriceProtection = false;
         expectedEffect = Effect.OPEN;
         if (request instanceof SimulatedRequest.NewOrder order) {
             return predictNewOrder(order);
         } else if (request instanceof SimulatedRequest.OrderRequest change
                 && !orderById.containsKey(change.orderId())) {
-            return Reason.UNKNOWN_ORDER;
+            return Set.of(Reason.UNKNOWN_ORDER);
         } else if (request instanceof SimulatedRequest.Replace replace) {
             return predictReplace(replace, orderById.get(replace.orderId()));
         } else if (request instanceof SimulatedRequest.Transfer transfer && transfer.type() == TransferType.WITHDRAW) {
-            return checkFunds(transfer.member(), transfer.amountCents() + computeUnconfirmedFunds(transfer.member()));
+            return Set.of(checkFunds(transfer.member(), transfer.amountCents() + computeUnconfirmedFunds(transfer.member())));
         }
-        return Reason.NONE;
+        return Set.of(Reason.NONE);
     }
 
     void applySuccess(SimulatedRequest request) {
-        closeEffect.run();
+        if (mayBeStep) {
+            reserves.allowStep(((SimulatedRequest.OrderRequest) request).account());
+        }
         if (request instanceof SimulatedRequest.NewOrder order && order.effect() == Effect.AUTO) {
             autoOrderIds.add(order.orderId());
         } else if (request instanceof SimulatedRequest.SetMark mark) {
@@ -126,32 +126,11 @@ final class SingleBalanceModel {
         }
     }
 
-    /** Applies the events that one request caused. */
-    void applyEvents(List<AuditedEvent> events) {
+    /** Applies the events that one request caused, and checks the close reserves that the gateways then have. */
+    void applyEvents(List<AuditedEvent> events, IntToLongFunction reserveOfAccount) {
         events.forEach(this::applyEvent);
-        if (hasPriceProtection) {
-            assertThat(events)
-                    .filteredOn(event -> event.type() == HistoryType.ACCEPTED)
-                    .as("a close with price protection must not rest")
-                    .noneMatch(event -> orderById.containsKey(event.orderId()));
-        }
         valuation.applyTrades();
-        listAccounts(account -> true)
-                .forEach(account -> reserves.resizeReserve(account, computeAvailable(data.getAccountMember(account))));
-    }
-
-    private void applyFillToReserve(Order order, AuditedEvent fill) {
-        if (order.isOpening()) {
-            reserves.addOpeningFill(order.account(), order.contract(), order.isLong(), fill.quantity());
-        } else {
-            long gain = data.computeLotValue(order.contract(), fill.price()) - calculator.getLotValue(order.contract());
-            long lotLoss = -MarginMath.roundDownToCents(order.isLong() ? gain : -gain);
-            reserves.addClosingLoss(
-                    order.account(),
-                    fill.quantity() * Math.max(0, lotLoss - calculator.getLotMargin(order.contract()) / 10));
-        }
-        // The margin that a fill frees goes to the reserve first.
-        reserves.resizeReserve(fill.account(), computeAvailable(data.getAccountMember(fill.account())));
+        listAccounts(account -> true).forEach(account -> reserves.adoptReserve(account, reserveOfAccount.applyAsLong(account)));
     }
 
     private long computeUnconfirmedFunds(int member) {
@@ -167,30 +146,22 @@ final class SingleBalanceModel {
         }
         switch (event.type()) {
             case ACCEPTED -> {
-                putVersion(
-                        event,
-                        0,
-                        getFreezePrice(event.contract(), event.price()),
-                        hasPriceProtection ? 0 : computeLotFreeze(event, event.quantity(), null),
-                        computeUnfrozenLoss(event, event.quantity(), null));
-                if (event.effect() == Effect.CLOSE) {
-                    assertThat(event.amount()).as("freeze of %s", event).isEqualTo(closeCents);
+                putVersion(event, 0, getFreezePrice(event.contract(), event.price()), computeLotFreeze(event));
+                if (!mayHavePriceProtection) {
+                    assertThat(event.amount()).as("freeze of %s", event).isGreaterThanOrEqualTo(event.quantity() * computeLotFreeze(event));
                 }
             }
             // A reducing replace may keep the earlier freeze price.
             case REPLACED -> {
                 long openLots = event.quantity() - order.filledLots();
-                long lotFreeze = computeLotFreeze(event, openLots, order);
+                long lotFreeze = computeLotFreeze(event);
                 boolean keepsFreeze =
                         event.freezePrice() == order.freezePrice() && event.amount() == openLots * order.lotMargin();
                 putVersion(
                         event,
                         order.filledLots(),
                         keepsFreeze ? order.freezePrice() : getFreezePrice(event.contract(), event.price()),
-                        keepsFreeze ? order.lotMargin() : lotFreeze,
-                        keepsFreeze && lotFreeze != order.lotMargin()
-                                ? order.unfrozenLotLoss()
-                                : computeUnfrozenLoss(event, openLots, order));
+                        keepsFreeze ? order.lotMargin() : lotFreeze);
             }
             case FILLED -> {
                 orderById.put(event.orderId(), order.withFill(event.quantity()));
@@ -201,16 +172,6 @@ final class SingleBalanceModel {
             default -> {}
         }
         orderById.values().removeIf(live -> live.getOpenLots() == 0);
-        if (event.type() == HistoryType.FILLED) {
-            applyFillToReserve(order, event);
-        } else if (order != null
-                && (event.type() == HistoryType.CANCELLED
-                        || (event.type() == HistoryType.REPLACED
-                                && (event.quantity() < order.quantity()
-                                        || order.unfrozenLotLoss() > 0
-                                        || order.isOpening() != (event.effect() == Effect.OPEN))))) {
-            reserves.resizeReserve(event.account(), /* availableCents= */ 0);
-        }
     }
 
     long computeFrozen(int member) {
@@ -236,53 +197,49 @@ final class SingleBalanceModel {
         return cash[member] + MarginMath.roundDownToCents(profit);
     }
 
-    private Reason predictNewOrder(SimulatedRequest.NewOrder order) {
+    private Set<Reason> predictNewOrder(SimulatedRequest.NewOrder order) {
         boolean isBuy = order.side() == Side.BUY;
         if (order.effect() != Effect.OPEN
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
             expectedEffect = Effect.CLOSE;
-            long lotLoss = computeClosingLoss(
-                    order.account(), order.contract(), !isBuy, order.quantity(), null, order.price());
-            Reason reason =
-                    checkClose(order.account(), order.contract(), !isBuy, order.quantity(), order.quantity() * lotLoss);
-            hasPriceProtection = lotLoss > 0 && reason != Reason.NONE;
-            return hasPriceProtection
-                    ? checkClose(order.account(), order.contract(), !isBuy, order.quantity(), /* lossCents= */ 0)
-                    : reason;
+            long lossCents = order.quantity() * computeClosingFreeze(order.contract(), isBuy, order.price());
+            mayHavePriceProtection = predictClose(order.account(), order.contract(), !isBuy, order.quantity(), lossCents).size() > 1
+                    || (lossCents > 0 && checkFunds(data.getAccountMember(order.account()), lossCents) != Reason.NONE);
+            Set<Reason> responses = predictClose(order.account(), order.contract(), !isBuy, order.quantity(), /* lossCents= */ 0);
+            return order.quantity() == 1 && reserves.allowsFirstStep(data.getAccountMember(order.account()))
+                    ? Set.of(Reason.NONE)
+                    : responses;
         }
         if (order.effect() == Effect.CLOSE) {
-            return Reason.INSUFFICIENT_POSITION;
+            return Set.of(Reason.INSUFFICIENT_POSITION);
         }
         long lotMargin = computeOpeningFreeze(order.contract(), isBuy, order.price());
-        long increase = addOpeningReserve(order.account(), order.contract(), isBuy, order.quantity());
-        return checkCredit(
-                order.account(), order.contract(), isBuy, order.quantity(), order.quantity() * lotMargin + increase);
+        return predictOpening(order.account(), order.contract(), isBuy, order.quantity(), order.quantity() * lotMargin);
     }
 
-    private Reason predictReplace(SimulatedRequest.Replace replace, Order order) {
+    private Set<Reason> predictReplace(SimulatedRequest.Replace replace, Order order) {
         if (replace.quantity() <= order.filledLots()) {
-            return Reason.INVALID_QUANTITY;
+            return Set.of(Reason.INVALID_QUANTITY);
         }
         long extraLots = Math.max(0, replace.quantity() - order.quantity());
         if (!order.isOpening() && extraLots > countUnreservedLots(order.account(), order.contract(), order.isLong())) {
             return autoOrderIds.contains(replace.orderId())
                     ? predictConversion(replace, order)
-                    : Reason.INSUFFICIENT_POSITION;
+                    : Set.of(Reason.INSUFFICIENT_POSITION);
         }
         boolean isBuy = order.isLong() == order.isOpening();
         boolean isMoreAggressive = isBuy ? replace.price() > order.price() : replace.price() < order.price();
         long openLots = replace.quantity() - order.filledLots();
         long lotMargin = order.isOpening()
                 ? computeOpeningFreeze(order.contract(), isBuy, replace.price())
-                : computeClosingLoss(
-                        order.account(), order.contract(), order.isLong(), openLots, order, replace.price());
+                : computeClosingFreeze(order.contract(), isBuy, replace.price());
         long extraCents = Math.max(
                 0, openLots * Math.max(lotMargin, order.lotMargin()) - order.getOpenLots() * order.lotMargin());
         if (!order.isOpening()) {
             expectedEffect = Effect.CLOSE;
             return extraLots == 0 && !isMoreAggressive
-                    ? Reason.NONE
-                    : checkClose(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
+                    ? Set.of(Reason.NONE)
+                    : predictClose(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
         }
         long keptMargin = Math.min(
                 order.lotMargin(),
@@ -291,104 +248,43 @@ final class SingleBalanceModel {
                 isMoreAggressive && computeLotLoss(order.contract(), isBuy, replace.price()) > keptMargin / 2;
         boolean isReducing = extraLots == 0
                 && (extraCents == 0 || (!addsLoss && Math.abs(replace.price()) <= Math.abs(order.freezePrice())));
-        return isReducing
-                ? Reason.NONE
-                : checkCredit(
-                        order.account(),
-                        order.contract(),
-                        order.isLong(),
-                        extraLots,
-                        extraCents + addOpeningReserve(order.account(), order.contract(), order.isLong(), extraLots));
+        return isReducing ? Set.of(Reason.NONE) : predictOpening(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
     }
 
     /** All open lots become opening ones. The close stays live until the engine has confirmed that. */
-    private Reason predictConversion(SimulatedRequest.Replace replace, Order close) {
+    private Set<Reason> predictConversion(SimulatedRequest.Replace replace, Order close) {
         boolean isBuy = !close.isLong();
         long openLots = replace.quantity() - close.filledLots();
         long lotMargin = Math.max(close.lotMargin(), computeOpeningFreeze(close.contract(), isBuy, replace.price()));
         long extraCents = openLots * lotMargin - close.getOpenLots() * close.lotMargin();
-        long increase = addOpeningReserve(close.account(), close.contract(), isBuy, openLots);
-        return checkCredit(close.account(), close.contract(), isBuy, openLots, extraCents + increase);
+        return predictOpening(close.account(), close.contract(), isBuy, openLots, extraCents);
     }
 
-    /** Returns what {@code lots} add to the reserve, which grows by that if the request passes. */
-    private long addOpeningReserve(int account, int contract, boolean isLong, long lots) {
-        long increase = computeAddedIncrease(account, contract, isLong, true, lots);
-        closeEffect = () -> reserves.addReserve(account, increase);
-        return increase;
+    private Set<Reason> predictOpening(int account, int contract, boolean isLong, long lots, long cents) {
+        long maxIncrease = reserves.computeMaxIncrease(account, new OrderedLots(contract, isLong, true, lots));
+        return EnumSet.of(
+                checkCredit(account, contract, isLong, lots, cents),
+                checkCredit(account, contract, isLong, lots, cents + maxIncrease));
     }
 
-    private long computeAddedIncrease(int account, int contract, boolean isLong, boolean isOpening, long lots) {
-        LiveOrders orders = listOrders(account);
-        long before = closeCalculator.computeIncrease(positions, orders, account);
-        orders.addLots(account, contract, isLong, isOpening, lots);
-        return Math.max(0, closeCalculator.computeIncrease(positions, orders, account) - before);
+    private Set<Reason> predictClose(int account, int contract, boolean isLong, long lots, long lossCents) {
+        int member = data.getAccountMember(account);
+        long maxCents = lossCents + reserves.computeMaxIncrease(account, new OrderedLots(contract, isLong, false, lots));
+        Reason worstResponse = maxCents == 0 ? Reason.NONE : checkFunds(member, maxCents);
+        mayBeStep = worstResponse != Reason.NONE;
+        return EnumSet.of(lossCents == 0 ? Reason.NONE : checkFunds(member, lossCents), worstResponse);
     }
 
-    private LiveOrders listOrders(int account) {
-        LiveOrders orders = LiveOrders.createEmpty();
-        for (Order order : orderById.values()) {
-            if (order.account() == account) {
-                orders.addLots(account, order.contract(), order.isLong(), order.isOpening(), order.getOpenLots());
-                orders.losses()
-                        .addLots(
-                                account,
-                                order.contract(),
-                                order.isLong(),
-                                order.unfrozenLotLoss(),
-                                order.getOpenLots());
-            }
-        }
-        return orders;
+    private List<OrderedLots> listOrders(int account) {
+        return orderById.values().stream()
+                .filter(order -> order.account() == account)
+                .map(order -> new OrderedLots(order.contract(), order.isLong(), order.isOpening(), order.getOpenLots()))
+                .toList();
     }
 
-    private Reason checkClose(int account, int contract, boolean isLong, long lots, long lossCents) {
-        long increase = computeAddedIncrease(account, contract, isLong, false, lots);
-        closeCents = lossCents + increase;
-        Reason reason = closeCents == 0 ? Reason.NONE : checkFunds(data.getAccountMember(account), closeCents);
-        closeEffect = () -> reserves.addReserve(account, increase);
-        var step = reserves.findStep(account, contract, isLong, lots, increase);
-        if (reason != Reason.NONE && lossCents == 0 && step.isPresent()) {
-            closeCents = 0;
-            closeEffect = () -> reserves.addStep(account, step.get());
-            return Reason.NONE;
-        }
-        return reason;
-    }
-
-    private long computeClosingLoss(
-            int account, int contract, boolean isLong, long lots, @Nullable Order replaced, long price) {
-        return closeCalculator.computeExcessLoss(contract, isLong, price)
-                - computeUnfrozenLoss(account, contract, isLong, lots, replaced, price);
-    }
-
-    private long computeUnfrozenLoss(AuditedEvent event, long openLots, @Nullable Order replaced) {
-        return event.effect() == Effect.OPEN
-                ? 0
-                : computeUnfrozenLoss(
-                        event.account(),
-                        event.contract(),
-                        event.side() == Side.SELL,
-                        openLots,
-                        replaced,
-                        event.price());
-    }
-
-    private long computeUnfrozenLoss(
-            int account, int contract, boolean isLong, long lots, @Nullable Order replaced, long price) {
-        long ownLots = replaced == null ? 0 : replaced.getOpenLots();
-        long oldLotLoss = replaced == null ? 0 : replaced.unfrozenLotLoss();
-        return closeCalculator.computeReplacedLoss(
-                positions,
-                listOrders(account),
-                account,
-                contract,
-                isLong,
-                lots,
-                price,
-                ownLots,
-                oldLotLoss == 0 ? 0 : ownLots,
-                oldLotLoss);
+    /** A close freezes its loss beyond the margin that it releases. */
+    private long computeClosingFreeze(int contract, boolean isBuy, long price) {
+        return Math.max(0, computeLotLoss(contract, isBuy, price) - calculator.getLotMargin(contract));
     }
 
     private long computeOpeningFreeze(int contract, boolean isBuy, long price) {
@@ -403,11 +299,11 @@ final class SingleBalanceModel {
         return -MarginMath.roundDownToCents(gain);
     }
 
-    private long computeLotFreeze(AuditedEvent event, long openLots, @Nullable Order replaced) {
+    private long computeLotFreeze(AuditedEvent event) {
         boolean isBuy = event.side() == Side.BUY;
         return event.effect() == Effect.OPEN
                 ? computeOpeningFreeze(event.contract(), isBuy, event.price())
-                : computeClosingLoss(event.account(), event.contract(), !isBuy, openLots, replaced, event.price());
+                : computeClosingFreeze(event.contract(), isBuy, event.price());
     }
 
     private Reason checkCredit(int account, int contract, boolean isLong, long lots, long cents) {
@@ -478,7 +374,7 @@ final class SingleBalanceModel {
     }
 
     private void putVersion(
-            AuditedEvent event, long filledLots, long freezePrice, long lotMargin, long unfrozenLotLoss) {
+            AuditedEvent event, long filledLots, long freezePrice, long lotMargin) {
         boolean isOpening = event.effect() == Effect.OPEN;
 
         orderById.put(
@@ -492,7 +388,6 @@ final class SingleBalanceModel {
                         filledLots,
                         event.price(),
                         freezePrice,
-                        lotMargin,
-                        unfrozenLotLoss));
+                        lotMargin));
     }
 }

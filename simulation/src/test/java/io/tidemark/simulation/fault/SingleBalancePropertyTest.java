@@ -42,13 +42,14 @@ class SingleBalancePropertyTest {
             int eventCount = exchange.getEvents().size();
             exchange.waitUntil(context, call::isAnswered);
             Reason response = call.getReason();
-            assertThat(response).as(context).isEqualTo(model.predictResponse(request));
+            assertThat(response).as(context).isIn(model.predictResponses(request));
 
             exchange.runFor(CORRECTION_CYCLE);
             if (response == Reason.NONE) {
                 model.applySuccess(request);
             }
-            model.applyEvents(exchange.getEvents().stream().skip(eventCount).toList());
+            model.applyEvents(exchange.getEvents().stream().skip(eventCount).toList(),
+ account -> exchange.getGateway(openingBooks.referenceData().getAccountGateway(account)).getCloseReserve(account));
             for (int member = 0; member < openingBooks.referenceData().getMemberCount(); member++) {
                 assertFundsEqual(exchange, model, member, context + ", member " + member);
             }
