@@ -40,6 +40,11 @@ final class AccountCredit {
         this.account = account;
     }
 
+    /** Returns the part of {@link #withheldCredit} that the gateway may not know of. */
+    long getRetainedMargin() {
+        return Math.max(0, WideSum.clampResult(Math.min(retainedMargin, withheldCredit)));
+    }
+
     boolean hasInitialState() {
         return epoch == 0
                 && withheldCredit == 0

@@ -102,7 +102,12 @@ final class HedgeCredits {
     }
 
     long computeRequirement(LedgerMember member) {
-        return computeMarginBesidesReserves(member, credit -> false);
+        var requirement = new WideSum();
+        requirement.copyFrom(member.margin);
+        for (AccountCredit credit : listUnconfirmedAccounts(member)) {
+            requirement.addProduct(-1, computeCreditChange(member, credit));
+        }
+        return requirement.divideRoundingDown(1);
     }
 
     /** Returns the most that the confirmations of the member's selected accounts can free at the shard. */
@@ -110,27 +115,16 @@ final class HedgeCredits {
         long cents = 0;
         for (AccountCredit credit : listUnconfirmedAccounts(member)) {
             if (filter.test(credit)) {
-                cents = WideSum.clampResult(cents + computeUnconfirmedCredit(member, credit));
+                long creditChange = WideSum.clampResult(computeCreditChange(member, credit));
+                cents = WideSum.clampResult(cents + Math.max(0, creditChange + credit.getRetainedMargin()));
             }
         }
         return cents;
     }
 
-    /**
-     * Returns the least that the member needs besides some close reserves. Those already cover what their accounts' unconfirmed fills have
-     * used, and every other account counts with its requirement.
-     */
-    long computeMarginBesidesReserves(LedgerMember member, Predicate<AccountCredit> hasCountedReserve) {
-        var margin = new WideSum();
-        margin.copyFrom(member.margin);
-        for (AccountCredit credit : listUnconfirmedAccounts(member)) {
-            margin.addProduct(
-                    -1,
-                    hasCountedReserve.test(credit)
-                            ? computeUnconfirmedCredit(member, credit)
-                            : computeCreditChange(member, credit));
-        }
-        return margin.divideRoundingDown(1);
+    /** Returns the part of the account's close reserve that its unconfirmed fills have used, or that they will free. */
+    long computeUsedReserve(LedgerMember member, AccountCredit credit) {
+        return Math.max(-WideSum.clampResult(computeCreditChange(member, credit)), credit.getRetainedMargin());
     }
 
     /** Returns the accounts whose confirmed positions differ from the reported ones, in no particular order. */
@@ -168,11 +162,6 @@ final class HedgeCredits {
                 }
             });
         }
-    }
-
-    private long computeUnconfirmedCredit(LedgerMember member, AccountCredit credit) {
-        long retainedMargin = Math.max(0, Math.min(credit.retainedMargin, credit.withheldCredit));
-        return Math.max(0, WideSum.clampResult(computeCreditChange(member, credit)) + retainedMargin);
     }
 
     private boolean hasExpiredLots(int account) {

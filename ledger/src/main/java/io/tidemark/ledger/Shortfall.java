@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * A member whose collected margin plus outstanding credit exceeds its marked equity. The deficit makes the pool sweep every
+ * A member whose requirement plus outstanding credit exceeds its marked equity. The deficit makes the pool sweep every
  * slice, after which a gateway's outstanding amount and withheld credit are what its orders freeze. If that is still too much, gateways are
  * given caps on their frozen amount.
  */
@@ -30,6 +30,26 @@ final class Shortfall {
     static final long CONFIRMATION_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final long NO_VERSION = -1;
+
+    /** What one gateway's orders freeze. */
+    private static final class Frozen {
+        long total;
+
+        /** The close reserves of the unconfirmed fills. The requirement already has them, and no cancel frees them. */
+        long used;
+
+        /** The part of {@link #used} that the gateway counts only once it has those fills. */
+        long retained;
+
+        void addUsedReserve(long usedCents, long retainedCents) {
+            used = WideSum.clampResult(used + usedCents);
+            retained = WideSum.clampResult(retained + retainedCents);
+        }
+
+        long getUnused() {
+            return total - used;
+        }
+    }
 
     private final Shard shard;
     private final GrantedLeases leases;
@@ -54,28 +74,35 @@ final class Shortfall {
     void reviewExcess(
             HedgeCredits credits, Marks marks, Corrector corrector, FundsMonitor monitor, TermsCredits termsCredits) {
         Pool pool = shard.getFundsPool(member);
-        long[] frozen = new long[caps.length];
-        long frozenTotal = 0;
+        Frozen[] frozen = new Frozen[caps.length];
+        Arrays.setAll(frozen, gateway -> new Frozen());
+        for (AccountCredit credit : credits.listUnconfirmedAccounts(member)) {
+            int gateway = shard.getReferenceData().getAccountGateway(credit.account);
+            if (credit.epoch == leases.getLiveEpoch(gateway)) {
+                frozen[gateway].addUsedReserve(credits.computeUsedReserve(member, credit), credit.getRetainedMargin());
+            }
+        }
+        // Behind a stale feed, what looks used may be the credit of a hedge that only the gateway knows yet.
+        boolean countsExcessUse = monitor.hasStaleFeed(member);
+        long excess = member.getRequirement() - member.getMarkedEquity();
+        boolean hasOrders = false;
         boolean isResponseDue = false;
         for (int gateway = 0; gateway < caps.length; gateway++) {
             int epoch = leases.getLiveEpoch(gateway);
             if (pool.isSwept(gateway, epoch)) {
-                frozen[gateway] = Math.min(caps[gateway], pool.getCommitted(gateway, epoch));
-                frozenTotal += frozen[gateway];
+                frozen[gateway].total = Math.min(caps[gateway], pool.getCommitted(gateway, epoch));
+                long unused = frozen[gateway].getUnused();
+                excess = WideSum.clampResult(excess + (countsExcessUse ? unused : Math.max(0, unused)));
+                hasOrders |= unused > 0;
                 // The new terms may release a close reserve.
-                isResponseDue |= frozen[gateway] > 0 && termsCredits.hasOlderTerms(gateway);
+                isResponseDue |= unused > 0 && termsCredits.hasOlderTerms(gateway);
             } else {
                 // An unreachable gateway's credit may all be idle, so it proves no excess. Its fence cancels its
                 // orders.
                 isResponseDue |= shard.outbox.isResponsive(gateway);
             }
         }
-        long margin = credits.computeMarginBesidesReserves(member, credit -> {
-            int gateway = shard.getReferenceData().getAccountGateway(credit.account);
-            return credit.epoch == leases.getLiveEpoch(gateway) && pool.isSwept(gateway, credit.epoch);
-        });
-        long excess = margin + frozenTotal - member.getMarkedEquity();
-        if (Math.min(frozenTotal, excess) <= 0) {
+        if (!hasOrders || excess <= 0) {
             resetConfirmation();
         } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
             lowerCaps(frozen, excess);
@@ -142,20 +169,20 @@ final class Shortfall {
      * Takes {@code excess} from as few gateways as possible. Each partial cut is rounded up to a whole order, so only one
      * gateway gets one, and a gateway that is still cancelling is cut further before another is.
      */
-    private void lowerCaps(long[] frozen, long excess) {
+    private void lowerCaps(Frozen[] frozen, long excess) {
         Comparator<Integer> priority = Comparator.<Integer, Boolean>comparing(shard.outbox::isResponsive)
-                .thenComparing(gateway -> frozen[gateway] == caps[gateway])
-                .thenComparingLong(gateway -> frozen[gateway]);
+                .thenComparing(gateway -> frozen[gateway].total == caps[gateway])
+                .thenComparingLong(gateway -> frozen[gateway].getUnused());
         long remaining = excess;
         for (int gateway : IntStream.range(0, caps.length)
                 .boxed()
                 .sorted(priority.reversed())
                 .toList()) {
-            long cut = Math.min(remaining, frozen[gateway]);
+            long cut = Math.min(remaining, frozen[gateway].getUnused());
             if (cut > 0) {
                 remaining -= cut;
-                caps[gateway] = frozen[gateway] - cut;
-                sendCap(gateway, caps[gateway]);
+                caps[gateway] = frozen[gateway].total - cut;
+                sendCap(gateway, caps[gateway] - frozen[gateway].retained);
                 shard.getCounter(LedgerCounter.SHORTFALL_REDUCTIONS_TOTAL).increment();
             }
         }

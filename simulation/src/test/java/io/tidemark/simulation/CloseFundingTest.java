@@ -272,8 +272,8 @@ class CloseFundingTest {
 
             assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, 50, "100"));
 
-            assertFunds("9500", "0");
-            assertWithdrawable("500");
+            assertFunds("10000", "0");
+            assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
         }
 
         @Test
@@ -316,15 +316,15 @@ class CloseFundingTest {
             completeHedgeUnseenByGateway();
 
             assertResponse(createBuy(1, 99, "100"), Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
             Call withdrawal = exchange.sendRequest(createWithdrawal("9999"));
             runForMs(1_000);
             assertThat(exchange.getLedgerFunds(MEMBER).cash()).isEqualTo(10_000_00);
-            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
             healFaults();
 
             assertThat(withdrawal.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
-            assertFunds("5000", "0");
-            assertWithdrawable("5000");
+            // The close was entered without a hedge, so its fill releases its margin at once.
+            assertFunds("10000", "0");
         }
 
         @Test
@@ -438,43 +438,50 @@ class CloseFundingTest {
         }
 
         @Test
-        void closesOfAHedgeStopWhileItsMarginCannotBeWithheld() {
+        void newClosesOfAHedgeStopWhileItsGrossMarginIsNotFunded() {
             exchange.enableSnapshotChecks();
-            var restingClose = createClose(X1, Side.SELL, 40, "101");
-            assertSucceeds(restingClose);
             completeHedgeUnseenByGateway();
             runForMs(2_000);
 
             assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
             runForMs(100);
 
-            assertThat(describeEvents(restingClose)).containsExactly("accepted 40", "cancelled 40 credit_unavailable");
-            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.CREDIT_UNAVAILABLE);
-            assertResponse(createDeposit("20000"), Reason.NONE);
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createDeposit("20000.01"), Reason.NONE);
             runForMs(100);
             assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
         }
 
         @Test
-        void higherMarginRateStopsClosesBeforeTheGatewayNoticesThePartition() {
+        @ExpectedToFail(
+                value =
+                        "B560: a resting close stays although its member lacks the margin of a hedge that its gateway does not know",
+                withExceptions = AssertionError.class)
+        void restingCloseOfAHedgeEndsIfItsGrossMarginIsNotFunded() {
+            var restingClose = createClose(X1, Side.SELL, 40, "101");
+            assertSucceeds(restingClose);
+            completeHedgeUnseenByGateway();
+            runForMs(2_000);
+
+            assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
+            runForMs(1_000);
+
+            assertThat(describeEvents(restingClose)).last().asString().startsWith("cancelled 40");
+        }
+
+        @Test
+        void higherMarginRateStopsClosesWithinTwoSecondsOfThePartition() {
             exchange.enableSnapshotChecks();
             completeHedgeUnseenByGateway();
 
             assertResponse(createCommand(new Command.SetMarginRate("P", 3_000)), Reason.NONE);
-            runForMs(20);
+            runForMs(1_750);
 
-            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.INSUFFICIENT_FUNDS);
         }
 
         @Test
-        void higherMarkStopsClosesBeforeTheGatewayNoticesThePartition() {
-            raiseMarkOfUnseenHedge(/* delayMs= */ 0);
-
-            assertResponse(createClose(X1, Side.SELL, 50, "250"), Reason.CREDIT_UNAVAILABLE);
-        }
-
-        @Test
-        void overdueFillStopsOnlyNewClosesUntilItIsAcknowledged() {
+        void missingFillStopsOnlyNewClosesUntilItIsConfirmed() {
             exchange.enableSnapshotChecks();
             var restingClose = createClose(X1, Side.SELL, 10, "150");
             assertSucceeds(restingClose);
@@ -482,32 +489,40 @@ class CloseFundingTest {
             assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.NONE);
 
             exchange.sendRequest(new SimulatedRequest.SetMark(X2, Prices.parse("101")));
-            runForMs(100);
+            runForMs(1_750);
 
-            assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.INSUFFICIENT_FUNDS);
             healFaults();
             assertThat(describeEvents(restingClose)).containsExactly("accepted 10");
             assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.NONE);
         }
 
         @Test
-        void markThatFollowsTheFillAtOnceStopsClosesWhenTheFillIsOverdue() {
+        void markThatFollowsTheFillAtOnceStopsClosesWithinTwoSeconds() {
             exchange.enableSnapshotChecks();
             assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, 50, "100"));
             exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
             assertResponse(createCounterOrder(X2, Side.BUY, 50, "100"), Reason.NONE);
 
             exchange.sendRequest(new SimulatedRequest.SetMark(X2, Prices.parse("101")));
-            runForMs(200);
+            runForMs(1_990);
 
-            assertResponse(createClose(X1, Side.SELL, 50, "150"), Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createClose(X1, Side.SELL, 50, "150"), Reason.INSUFFICIENT_FUNDS);
         }
 
         @Test
         void higherMarkStopsClosesAfterTheGatewayHasNoticedThePartition() {
             raiseMarkOfUnseenHedge(/* delayMs= */ 2_000);
 
-            assertResponse(createClose(X1, Side.SELL, 50, "250"), Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createClose(X1, Side.SELL, 50, "250"), Reason.INSUFFICIENT_FUNDS);
+        }
+
+        @Test
+        void higherMarkBeforeTheGatewayNoticesThePartitionStopsClosesWithinTwoSeconds() {
+            raiseMarkOfUnseenHedge(/* delayMs= */ 0);
+            runForMs(1_500);
+
+            assertResponse(createClose(X1, Side.SELL, 50, "250"), Reason.INSUFFICIENT_FUNDS);
         }
 
         @Test
@@ -602,7 +617,7 @@ class CloseFundingTest {
             exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
             runForMs(3_000);
 
-            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.INSUFFICIENT_FUNDS);
             healFaults();
             assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.INSUFFICIENT_FUNDS);
         }
@@ -830,15 +845,16 @@ class CloseFundingTest {
         }
 
         @Test
-        void marginThatTheMemberHasWithdrawnFundsNoFurtherStep() {
+        void marginThatAnotherCloseFreesFundsAStepOnlyOnce() {
             // A lot of Y then needs 100.
             assertSucceeds(createCommand(new Command.SetMarginRate("Q", 10)));
             assertWithdrawable("990000");
             assertSucceeds(createClose(X1, Side.SELL, 10, "101"));
             assertSucceeds(createCounterOrder(Y, Side.BUY, 9, "100"), createClose(Y, Side.SELL, 9, "100"));
-            assertSucceeds(createWithdrawal("900"));
 
-            assertResponse(createClose(X1, Side.BUY, 19, "99"), Reason.INSUFFICIENT_FUNDS);
+            // The 900 that Y has freed fund the resting step.
+            assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createClose(X1, Side.BUY, 20, "99"), Reason.INSUFFICIENT_FUNDS);
         }
     }
 

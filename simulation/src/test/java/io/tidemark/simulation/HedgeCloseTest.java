@@ -56,8 +56,9 @@ class HedgeCloseTest extends ScriptedTest {
 
         assertSucceeds(createBuy(COUNTERPARTY, 5, "100"), createSell(0, 5, "100"));
 
-        assertFunds("500", "0");
-        assertWithdrawable("500");
+        // The close was entered without a hedge, so its fill releases its margin at once.
+        assertFunds("1000", "0");
+        assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
     }
 
     @Test

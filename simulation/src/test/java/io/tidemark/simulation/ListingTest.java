@@ -41,8 +41,8 @@ class ListingTest extends ScriptedTest {
                 new Command.AddListings(List.of(), List.of(), List.of(new Command.NewSpread("P", 1, "Q", 1, 7_500)))));
         runForMs(600);
 
-        // Closing the short leg would raise the requirement from 150 to 400.
-        assertFunds("250", "150");
+        // Closing the short leg would remove the spread's whole credit.
+        assertFunds("450", "150");
     }
 
     @Test

@@ -42,7 +42,7 @@ class NewSpreadTest extends HedgedAccountTest {
 
         assertThat(describeEvents(close)).containsExactly("accepted 100");
         // A fill of one lot would break the whole spread.
-        assertFunds("15900", "4000");
+        assertFunds("16000", "4000");
     }
 
     @Test

@@ -73,7 +73,7 @@ class ShortfallMarksTest extends ScriptedTest {
                     .addContract("X" + index, "P" + index, 0, "10", "0.5", "100", "85", "115", "0", 1);
         }
         ReferenceData referenceData = builder.addSpread("P0", 1, "P1", 1, "0.9")
-                .addMember("M0", "20000")
+                .addMember("M0", "30000")
                 .addMember("M1", "100000000")
                 .addMember("M2", "100000000")
                 .addAccount("A0", "M0", 0, "")

@@ -1,13 +1,8 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.simulation.fault.CloseReserveModel.OrderedLots;
-import java.util.EnumSet;
-import java.util.function.IntToLongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedEvent;
-import io.tidemark.audit.reserve.CloseCalculator;
-import io.tidemark.audit.reserve.LiveOrders;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.LimitScope;
 import io.tidemark.margin.MarginMath;
@@ -21,17 +16,19 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.simulation.SimulatedRequest;
+import io.tidemark.simulation.fault.CloseReserveModel.OrderedLots;
 import io.tidemark.workload.history.HistoryType;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The acceptance rule with one balance per member: no slices, no groups and no messages. It recomputes everything for
@@ -55,15 +52,7 @@ final class SingleBalanceModel {
 
         Order withFill(long lots) {
             return new Order(
-                    account,
-                    contract,
-                    isOpening,
-                    isLong,
-                    quantity,
-                    filledLots + lots,
-                    price,
-                    freezePrice,
-                    lotMargin);
+                    account, contract, isOpening, isLong, quantity, filledLots + lots, price, freezePrice, lotMargin);
         }
     }
 
@@ -108,7 +97,8 @@ final class SingleBalanceModel {
         } else if (request instanceof SimulatedRequest.Replace replace) {
             return predictReplace(replace, orderById.get(replace.orderId()));
         } else if (request instanceof SimulatedRequest.Transfer transfer && transfer.type() == TransferType.WITHDRAW) {
-            return Set.of(checkFunds(transfer.member(), transfer.amountCents() + computeUnconfirmedFunds(transfer.member())));
+            return Set.of(
+                    checkFunds(transfer.member(), transfer.amountCents() + computeUnconfirmedFunds(transfer.member())));
         }
         return Set.of(Reason.NONE);
     }
@@ -130,7 +120,8 @@ final class SingleBalanceModel {
     void applyEvents(List<AuditedEvent> events, IntToLongFunction reserveOfAccount) {
         events.forEach(this::applyEvent);
         valuation.applyTrades();
-        listAccounts(account -> true).forEach(account -> reserves.adoptReserve(account, reserveOfAccount.applyAsLong(account)));
+        listAccounts(account -> true)
+                .forEach(account -> reserves.adoptReserve(account, reserveOfAccount.applyAsLong(account)));
     }
 
     private long computeUnconfirmedFunds(int member) {
@@ -148,7 +139,9 @@ final class SingleBalanceModel {
             case ACCEPTED -> {
                 putVersion(event, 0, getFreezePrice(event.contract(), event.price()), computeLotFreeze(event));
                 if (!mayHavePriceProtection) {
-                    assertThat(event.amount()).as("freeze of %s", event).isGreaterThanOrEqualTo(event.quantity() * computeLotFreeze(event));
+                    assertThat(event.amount())
+                            .as("freeze of %s", event)
+                            .isGreaterThanOrEqualTo(event.quantity() * computeLotFreeze(event));
                 }
             }
             // A reducing replace may keep the earlier freeze price.
@@ -203,9 +196,13 @@ final class SingleBalanceModel {
                 && order.quantity() <= countUnreservedLots(order.account(), order.contract(), !isBuy)) {
             expectedEffect = Effect.CLOSE;
             long lossCents = order.quantity() * computeClosingFreeze(order.contract(), isBuy, order.price());
-            mayHavePriceProtection = predictClose(order.account(), order.contract(), !isBuy, order.quantity(), lossCents).size() > 1
+            mayHavePriceProtection = predictClose(
+                                            order.account(), order.contract(), !isBuy, order.quantity(), lossCents)
+                                    .size()
+                            > 1
                     || (lossCents > 0 && checkFunds(data.getAccountMember(order.account()), lossCents) != Reason.NONE);
-            Set<Reason> responses = predictClose(order.account(), order.contract(), !isBuy, order.quantity(), /* lossCents= */ 0);
+            Set<Reason> responses =
+                    predictClose(order.account(), order.contract(), !isBuy, order.quantity(), /* lossCents= */ 0);
             return order.quantity() == 1 && reserves.allowsFirstStep(data.getAccountMember(order.account()))
                     ? Set.of(Reason.NONE)
                     : responses;
@@ -248,7 +245,9 @@ final class SingleBalanceModel {
                 isMoreAggressive && computeLotLoss(order.contract(), isBuy, replace.price()) > keptMargin / 2;
         boolean isReducing = extraLots == 0
                 && (extraCents == 0 || (!addsLoss && Math.abs(replace.price()) <= Math.abs(order.freezePrice())));
-        return isReducing ? Set.of(Reason.NONE) : predictOpening(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
+        return isReducing
+                ? Set.of(Reason.NONE)
+                : predictOpening(order.account(), order.contract(), order.isLong(), extraLots, extraCents);
     }
 
     /** All open lots become opening ones. The close stays live until the engine has confirmed that. */
@@ -269,7 +268,8 @@ final class SingleBalanceModel {
 
     private Set<Reason> predictClose(int account, int contract, boolean isLong, long lots, long lossCents) {
         int member = data.getAccountMember(account);
-        long maxCents = lossCents + reserves.computeMaxIncrease(account, new OrderedLots(contract, isLong, false, lots));
+        long maxCents =
+                lossCents + reserves.computeMaxIncrease(account, new OrderedLots(contract, isLong, false, lots));
         Reason worstResponse = maxCents == 0 ? Reason.NONE : checkFunds(member, maxCents);
         mayBeStep = worstResponse != Reason.NONE;
         return EnumSet.of(lossCents == 0 ? Reason.NONE : checkFunds(member, lossCents), worstResponse);
@@ -373,8 +373,7 @@ final class SingleBalanceModel {
                 : MarginMath.selectFreezePrice(price, calculator.getMark(contract));
     }
 
-    private void putVersion(
-            AuditedEvent event, long filledLots, long freezePrice, long lotMargin) {
+    private void putVersion(AuditedEvent event, long filledLots, long freezePrice, long lotMargin) {
         boolean isOpening = event.effect() == Effect.OPEN;
 
         orderById.put(

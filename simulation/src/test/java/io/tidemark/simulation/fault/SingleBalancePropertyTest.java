@@ -48,8 +48,10 @@ class SingleBalancePropertyTest {
             if (response == Reason.NONE) {
                 model.applySuccess(request);
             }
-            model.applyEvents(exchange.getEvents().stream().skip(eventCount).toList(),
- account -> exchange.getGateway(openingBooks.referenceData().getAccountGateway(account)).getCloseReserve(account));
+            model.applyEvents(
+                    exchange.getEvents().stream().skip(eventCount).toList(),
+                    account -> exchange.getGateway(openingBooks.referenceData().getAccountGateway(account))
+                            .getCloseReserve(account));
             for (int member = 0; member < openingBooks.referenceData().getMemberCount(); member++) {
                 assertFundsEqual(exchange, model, member, context + ", member " + member);
             }
