@@ -43,8 +43,7 @@ final class Request {
     /** Of the latest evaluation: the loss that each lot of an opening order freezes. */
     long lotLoss;
 
-    // Of the latest evaluation: what the order adds to its account's close reserve, and the need that a bisection has
-    // found.
+    // Of the latest evaluation: what the order adds to the close reserve, and the whole need unless that is linear.
     long addedReserve;
     long need;
 
