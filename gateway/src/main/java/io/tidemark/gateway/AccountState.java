@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
@@ -173,6 +174,12 @@ final class AccountState {
 
     long getReserve() {
         return closeReserve + withheldCredit;
+    }
+
+    /** Returns what the shard keeps from grants. A relaxed reserve adds nothing while it lacks funds, because that would deny its own claim. */
+    long getShardHold() {
+        return MarginMath.capCents(lossHold
+                + (isRelaxed && unfundedReserve > carriedDeficit ? 0 : Math.min(carriedDeficit, unfundedReserve)));
     }
 
     long getUsableReserve() {

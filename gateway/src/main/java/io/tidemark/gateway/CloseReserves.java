@@ -57,8 +57,8 @@ final class CloseReserves {
     /** When the large ones of {@link #scheduledAccounts} are resized. */
     private long scheduleDeadlineNs = StateMachine.NO_DEADLINE;
 
-    /** Whether an account has begun to await funding in this entry. */
-    private boolean hasNewDeficit;
+    /** The earliest time for which a resize of this entry has requested a review. */
+    private long reviewTimeNs = StateMachine.NO_DEADLINE;
 
     private long nowNs;
 
@@ -165,8 +165,7 @@ final class CloseReserves {
         if (cents != account.lossHold) {
             account.lossHold = cents;
             confirmed.beginConfirmation(account, holder.getEpoch());
-            confirmed.endConfirmation(
-                    account, /* withheldChange= */ 0, /* spentReserve= */ 0, /* hasNewCarriedDeficit= */ true);
+            confirmed.endConfirmation(account, /* withheldChange= */ 0, /* spentReserve= */ 0, /* hasNewHold= */ true);
         }
     }
 
@@ -179,8 +178,7 @@ final class CloseReserves {
         if (cents > 0) {
             changeReserve(account, cents, /* withheldCents= */ 0);
             if (account.unfundedReserve > 0) {
-                account.unfundedReserve = Math.max(0, account.unfundedReserve - cents);
-                scheduleResize(account);
+                resizeReserve(account, Resize.TIGHT);
             }
         }
     }
@@ -289,11 +287,11 @@ final class CloseReserves {
         return account.hasConfirmedLots && account.marginVersion != margins.getVersion();
     }
 
-    /** Returns whether a resize has found a deficit since the previous call. */
-    boolean pollNewDeficit() {
-        boolean result = hasNewDeficit;
-        hasNewDeficit = false;
-        return result;
+    /** Returns the earliest time for which a resize has requested a review since the previous call. */
+    long pollReviewTimeNs() {
+        long timeNs = reviewTimeNs;
+        reviewTimeNs = StateMachine.NO_DEADLINE;
+        return timeNs;
     }
 
     /** Adds {@code cents} that the shard has lent for the reserve. */
@@ -437,7 +435,11 @@ final class CloseReserves {
         if (account.isExitingSpread) {
             exits.reviewExit(account, account.unfundedReserve - account.carriedDeficit);
         }
-        hasNewDeficit |= awaitsFunding(account) || (!isReview(kind) && (account.isRelaxed || account.lossHold > 0));
+        if (awaitsFunding(account)) {
+            requestReview(isReview(kind) ? ReserveReviews.PASS_DELAY_NS : ReserveReviews.EARLY_PASS_DELAY_NS);
+        } else if (!isReview(kind) && (account.isRelaxed || account.lossHold > 0)) {
+            requestReview(ReserveReviews.PASS_DELAY_NS);
+        }
         return releasedCents;
     }
 
@@ -448,7 +450,7 @@ final class CloseReserves {
             return needs.computeNeed(account, /* further= */ null, key);
         }
         account.marginVersion = margins.getVersion() - 1;
-        hasNewDeficit = true;
+        requestReview(ReserveReviews.PASS_DELAY_NS);
         return Math.min(
                 needs.computeNeed(account, /* further= */ null, ReserveNeeds.NO_LEG),
                 Math.max(0, covered + account.unfundedReserve));
@@ -463,6 +465,7 @@ final class CloseReserves {
         long releasedCents = Math.min(excess, Math.max(0, covered - reserve));
         long withheldChange = reserve - (account.getReserve() - excess);
         changeReserve(account, -excess, withheldChange);
+        long previousHold = account.getShardHold();
         long previousCarriedDeficit = account.carriedDeficit;
         account.carriedDeficit = previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT
                 ? Math.max(0, need - reserve - account.unfundedReserve)
@@ -473,8 +476,9 @@ final class CloseReserves {
         }
         account.isRelaxed &= account.carriedDeficit > 0;
         account.unfundedReserve = need - reserve;
-        boolean hasNewCarriedDeficit = account.carriedDeficit != previousCarriedDeficit;
-        confirmed.endConfirmation(account, withheldChange, excess - releasedCents, hasNewCarriedDeficit);
+        boolean hasNewHold =
+                account.getShardHold() != previousHold || previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT;
+        confirmed.endConfirmation(account, withheldChange, excess - releasedCents, hasNewHold);
 
         Slice funds = account.member.getFundsSlice();
         holder.releaseCredit(funds, releasedCents, holder.getEpoch());
@@ -482,6 +486,10 @@ final class CloseReserves {
             holder.expireDenial(funds);
         }
         return releasedCents;
+    }
+
+    private void requestReview(long delayNs) {
+        reviewTimeNs = Math.min(reviewTimeNs, nowNs + delayNs);
     }
 
     private void scheduleResize(AccountState account) {

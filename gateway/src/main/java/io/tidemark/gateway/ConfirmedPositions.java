@@ -1,6 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.FixedMessage;
@@ -113,12 +112,12 @@ final class ConfirmedPositions {
     }
 
     /** Sends nothing if the confirmation changes nothing at the shard. */
-    void endConfirmation(AccountState account, long withheldChange, long spentReserve, boolean hasNewCarriedDeficit) {
-        if (hasChange || withheldChange != 0 || spentReserve != 0 || hasNewCarriedDeficit) {
+    void endConfirmation(AccountState account, long withheldChange, long spentReserve, boolean hasNewHold) {
+        if (hasChange || withheldChange != 0 || spentReserve != 0 || hasNewHold) {
             message.getEncoder()
                     .withheldChange(withheldChange)
                     .spentReserve(spentReserve)
-                    .carriedDeficit(MarginMath.capCents(account.carriedDeficit + account.lossHold))
+                    .carriedDeficit(account.getShardHold())
                     .complete(Flag.TRUE);
             message.sendTo(layout.getShardGroup(account.member.shard));
         }

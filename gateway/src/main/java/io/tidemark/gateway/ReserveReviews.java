@@ -19,10 +19,10 @@ import java.util.concurrent.TimeUnit;
  * the end of an exemption. An operator's change is complete only once each close that it left unfunded has its funds or has ended.
  */
 final class ReserveReviews {
-    private static final long PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    static final long PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** Marks are often stale only for one round trip, as after a failover. */
-    private static final long STALE_PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    /** After stale marks or a known deficit. Marks are often stale only for one round trip, as after a failover. */
+    static final long EARLY_PASS_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private static final int MAX_RESIZES_PER_ENTRY = 64;
 
@@ -119,7 +119,7 @@ final class ReserveReviews {
         margins.sampleMarksIfDue();
         if (staleCount != margins.getStaleCount()) {
             staleCount = margins.getStaleCount();
-            schedulePass(STALE_PASS_DELAY_NS);
+            schedulePass(EARLY_PASS_DELAY_NS);
         }
         if (nextAccountIndex < 0 && nowNs >= passTimeNs) {
             passTimeNs = StateMachine.NO_DEADLINE;
@@ -149,9 +149,7 @@ final class ReserveReviews {
 
     /** Must follow the entry's last claim. */
     void sendDueAcks() {
-        if (reserves.pollNewDeficit()) {
-            schedulePass(PASS_DELAY_NS);
-        }
+        passTimeNs = Math.min(passTimeNs, reserves.pollReviewTimeNs());
         for (int index = pendingAcks.size() - 1; index >= 0; index--) {
             PendingAck ack = pendingAcks.get(index);
             ack.unfundedAccounts().removeIf(this::tryEndWait);

@@ -76,7 +76,7 @@ class OpeningReserveTest extends ScriptedTest {
     }
 
     @Test
-    void openingOrderFundsTheSpreadThatAFencedOrderMayHaveFormed() {
+    void openingOrderNeedsNoReserveForAnUnconfirmedSpreadOfAFencedOrder() {
         assertSucceeds(createOrder(COUNTERPARTY, SMALL, Side.SELL, Effect.OPEN, 5, "100"));
         assertSucceeds(createOrder(0, SMALL, Side.BUY, Effect.OPEN, 5, "100"));
         assertSucceeds(createOrder(0, DEAR, Side.SELL, Effect.OPEN, 5, "100"));
@@ -85,7 +85,7 @@ class OpeningReserveTest extends ScriptedTest {
 
         assertResponse(createOrder(0, SMALL, Side.SELL, Effect.OPEN, 5, "100"), Reason.NONE);
 
-        assertThat(exchange.getFrozenFunds(MEMBER) - frozenCents).isEqualTo(5 * 380_00);
+        assertThat(exchange.getFrozenFunds(MEMBER) - frozenCents).isEqualTo(5 * 100_00);
         healFaults();
         runForMs(1_000);
         assertFunds("500", "12500");
