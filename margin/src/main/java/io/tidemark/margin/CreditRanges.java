@@ -25,6 +25,12 @@ public final class CreditRanges {
     private final long[] minUnitMargins;
     private final int[] indexes;
 
+    // By contract: the range of the net units, and the computation for which it is valid.
+    private final long[] minNetUnits;
+    private final long[] maxNetUnits;
+    private final long[] computationNumbers;
+    private long computationNumber;
+
     // By index, which numbers the account's products in the order of their addition.
     private final int[] products;
     private final ProductChange[] changes;
@@ -66,6 +72,9 @@ public final class CreditRanges {
         minUnitMargins = new long[capacity];
         indexes = new int[capacity];
         Arrays.fill(indexes, ABSENT);
+        minNetUnits = new long[terms.products.length];
+        maxNetUnits = new long[terms.products.length];
+        computationNumbers = new long[terms.products.length];
         products = new int[capacity];
         changes = new ProductChange[capacity];
         Arrays.setAll(changes, index -> new ProductChange());
@@ -91,6 +100,7 @@ public final class CreditRanges {
         while (productCount > 0) {
             indexes[products[--productCount]] = ABSENT;
         }
+        computationNumber++;
         hasOrders = false;
         legContract = ABSENT;
         legLots = 0;
@@ -104,6 +114,7 @@ public final class CreditRanges {
             long longLots = held.getEntryLongLots(account, entry);
             long shortLots = held.getEntryShortLots(account, entry);
             addToTotal(contract, longLots + shortLots);
+            startNetUnits(contract, (longLots - shortLots) * terms.weights[contract]);
             getOrAddProduct(contract)
                     .addHeldLots(
                             longLots,
@@ -223,20 +234,15 @@ public final class CreditRanges {
 
     private long evaluatePart(long minLots, long maxLots) {
         ProductChange change = getOrAddProduct(legContract);
-        long weight = terms.weights[legContract];
-        long netUnits = weight
-                * (held.getLots(account, legContract, /* longSide= */ true)
-                        - held.getLots(account, legContract, /* longSide= */ false));
-        long filledNetUnits = netUnits + weight * (isLegLong == isLegOpening ? minLots : -minLots);
         long certainRetention = computeMinRetention(minLots);
         long furtherRetention = computeMinRetention(maxLots) - certainRetention;
-        change.changeNetUnits(netUnits, filledNetUnits);
+
         change.addRetainedMargin(isLegLong, furtherRetention);
         addFills(legContract, isLegLong, isLegOpening, minLots, maxLots, /* sign= */ 1);
         long reserve = Math.min(maxCredit, computeLoss()) - certainRetention;
         addFills(legContract, isLegLong, isLegOpening, minLots, maxLots, /* sign= */ -1);
         change.addRetainedMargin(isLegLong, -furtherRetention);
-        change.changeNetUnits(filledNetUnits, netUnits);
+
         return reserve;
     }
 
@@ -250,15 +256,25 @@ public final class CreditRanges {
     }
 
     private void addFills(int contract, boolean isLong, boolean isOpening, long minLots, long maxLots, int sign) {
-        getOrAddProduct(contract)
-                .addChange(
-                        isLong,
-                        isOpening ? minLots : -maxLots,
-                        isOpening ? maxLots : -minLots,
-                        margins.minMargins[contract],
-                        margins.maxMargins[contract],
-                        terms.weights[contract],
-                        sign);
+        ProductChange change = getOrAddProduct(contract);
+        int weight = terms.weights[contract];
+        long minChange = isOpening ? minLots : -maxLots;
+        long maxChange = isOpening ? maxLots : -minLots;
+        change.addChange(
+                isLong, minChange, maxChange, margins.minMargins[contract], margins.maxMargins[contract], weight, sign);
+        if (computationNumbers[contract] != computationNumber) {
+            startNetUnits(contract, /* units= */ 0);
+        }
+        change.addNetUnits(minNetUnits[contract], maxNetUnits[contract], /* sign= */ -1);
+        minNetUnits[contract] += sign * (isLong ? minChange : -maxChange) * weight;
+        maxNetUnits[contract] += sign * (isLong ? maxChange : -minChange) * weight;
+        change.addNetUnits(minNetUnits[contract], maxNetUnits[contract], /* sign= */ 1);
+    }
+
+    private void startNetUnits(int contract, long units) {
+        computationNumbers[contract] = computationNumber;
+        minNetUnits[contract] = units;
+        maxNetUnits[contract] = units;
     }
 
     private long computeMaxSpreadCredit() {

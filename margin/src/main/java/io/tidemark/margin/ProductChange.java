@@ -14,7 +14,7 @@ final class ProductChange {
     private long shortUnits;
     private long calendarUnits;
 
-    // The sums of the contracts' positive and of their negative net units, after the fills that are certain.
+    // The largest sums of the contracts' positive and of their negative net units, after any fills.
     private long positiveUnits;
     private long negativeUnits;
 
@@ -75,14 +75,14 @@ final class ProductChange {
         maxShortMargin += shortLots * maxMargin;
         longUnits += longLots * weight;
         shortUnits += shortLots * weight;
-        changeNetUnits(0, netLots * weight);
+        addNetUnits(netLots * weight, netLots * weight, /* sign= */ 1);
         calendarUnits = Math.min(positiveUnits, negativeUnits);
     }
 
-    /** Replaces the net units of one contract. */
-    void changeNetUnits(long previousUnits, long units) {
-        positiveUnits += Math.max(0, units) - Math.max(0, previousUnits);
-        negativeUnits += Math.min(0, previousUnits) - Math.min(0, units);
+    /** Adds the range of the net units of one contract, or removes it if {@code sign} is -1. */
+    void addNetUnits(long minUnits, long maxUnits, int sign) {
+        positiveUnits += sign * Math.max(0, maxUnits);
+        negativeUnits -= sign * Math.min(0, minUnits);
     }
 
     /** Adds a change of one side by {@code minLots} to {@code maxLots}, or removes it if {@code sign} is -1. */
@@ -117,7 +117,7 @@ final class ProductChange {
         }
         long maxCalendarUnits = Math.min(
                 Math.min(longUnits + longChange.maxUnits, shortUnits + shortChange.maxUnits),
-                Math.min(getMaxDelta() + negativeUnits, positiveUnits - getMinDelta()));
+                Math.min(positiveUnits, negativeUnits));
         long longLoss = -2 * (Math.max(0, minScan) + longChange.minMargin) - longChange.retainedMargin;
         long shortLoss = 2 * (Math.min(0, maxScan) - shortChange.minMargin) - shortChange.retainedMargin;
         long loss = Math.max(longLoss, shortLoss) + calendarCharge * (maxCalendarUnits - calendarUnits);
