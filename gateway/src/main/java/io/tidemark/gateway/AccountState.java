@@ -7,8 +7,6 @@ import io.tidemark.protocol.wire.LotsReservedDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.List;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** An account whose home is this gateway. */
@@ -81,10 +79,6 @@ final class AccountState {
 
     /** The key of the order whose leg the need bisects, or 0. */
     long bisectedOrderKey;
-
-    /** The keys of the closes whose retained margin the need counts, oldest first. Null until the account has had one. */
-    @Nullable
-    LongArrayList retainedKeys;
 
     /** The live orders of a fenced epoch, if they can change a hedge.  */
     int fencedOrderCount;
@@ -191,19 +185,10 @@ final class AccountState {
         return getReserve() > 0 || unfundedReserve > 0 || lossHold > 0 || isExitingSpread;
     }
 
-    boolean hasRetainedCloses() {
-        return retainedKeys != null && !retainedKeys.isEmpty();
-    }
-
-    boolean isRetained(Order close) {
-        return retainedKeys != null && retainedKeys.containsLong(close.key);
-    }
-
     void writeReserve(DataOutput output) throws IOException {
         boolean isUsed = hasConfirmedLots
                 || hasUnconfirmedLots
                 || hasReserve()
-                || hasRetainedCloses()
                 || (bisectedOrderKey | fencedOrderCount | claimedReserve) != 0;
         output.writeBoolean(isUsed);
         if (isUsed) {
@@ -211,7 +196,6 @@ final class AccountState {
                     output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve, lossHold);
             Snapshots.writeLongs(output, hasConfirmedLots ? marginVersion : -1, hedgeCredit, linearSlack, orderedBound);
             Snapshots.writeLongs(output, bisectedOrderKey, claimedReserve, claimedReserve > 0 ? reserveDeadlineNs : 0);
-            Snapshots.writeEach(output, retainedKeys == null ? List.<Long>of() : retainedKeys, output::writeLong);
             output.writeInt(fencedOrderCount);
             output.writeBoolean(isLarge);
             output.writeBoolean(isLinear);
@@ -237,9 +221,6 @@ final class AccountState {
             bisectedOrderKey = input.readLong();
             claimedReserve = input.readLong();
             reserveDeadlineNs = input.readLong();
-            var keys = new LongArrayList();
-            Snapshots.readEach(input, () -> keys.addLong(input.readLong()));
-            retainedKeys = keys.isEmpty() ? null : keys;
             fencedOrderCount = input.readInt();
             isLarge = input.readBoolean();
             isLinear = input.readBoolean();

@@ -207,6 +207,6 @@ final class CloseCancels {
                 order.isOpening ? 0 : sign * order.heldLots);
         review.keptOpeningLots.addLots(
                 order.account, order.contract, /* longSide= */ order.isBuy, sign * order.reservedOpeningLots);
-        needs.addRetention(review.account, order, sign, review.keptRetentions);
+        needs.addRetention(order, sign, review.keptRetentions);
     }
 }

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.LongArrayList;
 
 /**
  * Keeps each account's <em>close reserve</em> at its {@linkplain ReserveNeeds need}. The shard grants the hedge credit of the
@@ -118,7 +117,7 @@ final class CloseReserves {
             resizeReserve(account, Resize.TIGHT);
         }
         needs.loadPositions(account);
-        boolean isBisected = bisectedKey != ReserveNeeds.NO_LEG && ReserveNeeds.tryChargeBisection(account, nowNs);
+        boolean isBisected = bisectedKey != ReserveNeeds.NO_LEG && needs.tryChargeBisection(account, nowNs);
         return needs.computeNeed(account, further, isBisected ? bisectedKey : ReserveNeeds.NO_LEG);
     }
 
@@ -141,16 +140,6 @@ final class CloseReserves {
         return addedNeed == 0 && further.replaced == null && needs.computeOwnNeed(account, further) == 0
                 ? 0
                 : Math.max(0, need - account.getUsableReserve());
-    }
-
-    /** Follows the acceptance of a close whose released margin the shard retains. */
-    void addRetainedClose(AccountState account, Order close) {
-        if (account.retainedKeys == null) {
-            account.retainedKeys = new LongArrayList();
-        }
-        if (account.retainedKeys.size() < ReserveNeeds.MAX_RETAINED_CLOSE_COUNT) {
-            account.retainedKeys.addLong(close.key);
-        }
     }
 
     /** Follows the failure of a claim. Returns whether the relaxed need lowers the deficit. */
@@ -232,9 +221,7 @@ final class CloseReserves {
     /** Precedes the removal of {@code order}, which holds nothing.  */
     void onOrderEnded(AccountState account, Order order) {
         account.bisectedOrderKey = account.bisectedOrderKey == order.key ? 0 : account.bisectedOrderKey;
-        if (account.retainedKeys != null) {
-            account.retainedKeys.removeLong(order.key);
-        }
+
         account.fencedOrderCount -= account.fencedOrderCount > 0 && order.epoch != holder.getEpoch() ? 1 : 0;
     }
 
@@ -314,7 +301,6 @@ final class CloseReserves {
         account.carriedDeficit = 0;
         account.isRelaxed = false;
         account.bisectedOrderKey = ReserveNeeds.NO_LEG;
-        account.retainedKeys = null;
     }
 
     /** Confirms the first positions after a fence or an upgrade. What the orders lack beyond their earlier deficit is a carried one. */
@@ -446,7 +432,7 @@ final class CloseReserves {
     /** Without a budget for the bisection, the earlier bound stays in force until the next review. */
     private long computeLiveNeed(AccountState account, Resize kind, long covered) {
         long key = account.bisectedOrderKey;
-        if (key == ReserveNeeds.NO_LEG || isReview(kind) || ReserveNeeds.tryChargeBisection(account, nowNs)) {
+        if (key == ReserveNeeds.NO_LEG || isReview(kind) || needs.tryChargeBisection(account, nowNs)) {
             return needs.computeNeed(account, /* further= */ null, key);
         }
         account.marginVersion = margins.getVersion() - 1;

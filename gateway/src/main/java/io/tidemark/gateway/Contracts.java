@@ -110,9 +110,9 @@ final class Contracts {
         return loss;
     }
 
-    /** Returns what a lot of {@code close} can lose beyond its freeze and the margin that it releases, less the retained part if {@code isRetained}. */
-    long computeUnsecuredLoss(Order close, boolean isRetained) {
-        long minLotMargin = isRetained ? -portfolio.getLotMargin(close.contract) : 0;
+    /** Returns what a lot of {@code close} can lose beyond its freeze and the margin that it releases, less the retained part if {@code keepsRetention}. */
+    long computeUnsecuredLoss(Order close, boolean keepsRetention) {
+        long minLotMargin = keepsRetention ? -portfolio.getLotMargin(close.contract) : 0;
         return close.canRest() ? Math.max(0, computeUncoveredLoss(close) - Math.max(minLotMargin, close.lotMargin)) : 0;
     }
 

@@ -40,7 +40,8 @@ final class ExemptCloses {
         if (!awaitsReview(account.member)) {
             return false;
         }
-        boolean isUnfunded = !order.isOpening && contracts.computeUnsecuredLoss(order, account.isRetained(order)) > 0;
+        boolean isUnfunded = !order.isOpening
+                && contracts.computeUnsecuredLoss(order, /* keepsRetention= */ account.hasConfirmedLots) > 0;
         setExempt(order, account, isUnfunded);
         return isUnfunded;
     }

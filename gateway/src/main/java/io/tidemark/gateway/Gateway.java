@@ -183,7 +183,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         oversizedOrders = new OversizedOrders(contracts, orders, engines, relayedCancels, pacer, writer);
         margins = new SampledMargins(contracts, engines, exchange.referenceData());
         var confirmed = new ConfirmedPositions(layout, accounts, positions, exchange.referenceData(), outbox);
-        reserveNeeds = new ReserveNeeds(contracts, margins, confirmed, positions, orders);
+        reserveNeeds = new ReserveNeeds(holder, contracts, margins, confirmed, positions, orders);
         closeCancels = new CloseCancels(contracts, orders, holder, reserveNeeds, pacer, engines, relayedCancels);
         var exits = new SpreadExits(settings, contracts, positions, stepPermits);
         reserves = new CloseReserves(accounts, holder, margins, confirmed, reserveNeeds, exits);

@@ -48,7 +48,7 @@ final class LossHolds {
         return orders.streamOrders(account)
                 .filter(order -> !order.isOpening)
                 .mapToLong(close -> MarginMath.multiplySaturated(
-                        close.heldLots, contracts.computeUnsecuredLoss(close, account.isRetained(close))))
+                        close.heldLots, contracts.computeUnsecuredLoss(close, /* keepsRetention= */ true)))
                 .reduce(0, LossHolds::addCents);
     }
 

@@ -74,7 +74,7 @@ final class OrderFunding {
             long lotMargin,
             long cents,
             Reason denial) {
-        boolean retainsLess = account.isRetained(close) && lotMargin > close.lotMargin;
+        boolean retainsLess = close.lotMargin < 0 && lotMargin > close.lotMargin;
         if (isExempt(account) || (extraLots == 0 && !retainsLess)) {
             request.isUnfunded = isExempt(account) && account.hasConfirmedLots;
             return acquireFunds(request, account, close.contract, close.isBuy, /* lots= */ 0, cents, denial);

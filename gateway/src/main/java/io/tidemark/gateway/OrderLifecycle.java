@@ -96,8 +96,6 @@ final class OrderLifecycle {
         if (refusal == Reason.NONE) {
             if (order.isOpening) {
                 positions.addOpeningLots(order, order.quantity);
-            } else if (lotMargin < 0) {
-                reserves.addRetainedClose(account, order);
             }
             addReserve(request, account, order, order.quantity);
         }

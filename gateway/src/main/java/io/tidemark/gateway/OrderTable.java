@@ -172,6 +172,18 @@ final class OrderTable {
         return streamFromSlot(account.firstSlot);
     }
 
+    /** With {@link #findNextOrder}, visits the same orders as {@link #streamOrders(AccountState)} without allocating. */
+    @Nullable
+    Order findFirstOrder(AccountState account) {
+        return account.firstSlot == NO_SLOT ? null : getBySlot(account.firstSlot);
+    }
+
+    @Nullable
+    Order findNextOrder(Order order) {
+        int slot = accountOrders.getNextSlot(toSlot(order.key));
+        return slot == NO_SLOT ? null : getBySlot(slot);
+    }
+
     /**
      * Like {@link #streamOrders(AccountState)}, from {@code firstOrderId} on. If that order has ended, the search starts at the
      * nearest earlier one in a sample of the slots.

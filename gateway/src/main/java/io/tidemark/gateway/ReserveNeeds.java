@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static io.tidemark.margin.MarginMath.capCents;
 
+import io.tidemark.escrow.Holder;
 import io.tidemark.margin.CreditRanges;
 import io.tidemark.margin.LinearBounds;
 import io.tidemark.margin.MarginMath;
@@ -9,7 +10,6 @@ import io.tidemark.margin.PositionStore;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * less the margin that the shard retains from their fills. It moves no funds and sends nothing.
  */
 final class ReserveNeeds {
-    /** The need counts the retained margin of this many closes of an account. */
-    static final int MAX_RETAINED_CLOSE_COUNT = 16;
+    /** The need of an account with more orders counts their retained margin only with a bisection. */
+    private static final int MAX_VISITED_ORDER_COUNT = 16;
 
     // In place of the key of a bisected order.
     static final long NO_LEG = 0;
@@ -27,10 +27,13 @@ final class ReserveNeeds {
     /** The ranges of an account with at most this many held and ordered contracts take about as long as the update of its linear need. */
     private static final int MAX_SMALL_ENTRY_COUNT = 16;
 
-    // The requests of a member's large accounts have 100 bisections a second, in bursts of 20.
-    private static final long BISECTION_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long MAX_BISECTION_CHARGE_NS = 20 * BISECTION_CHARGE_NS;
+    // A bisection uses a member's budget of log time by the size of its account. That allows it a few percent of a
+    // core.
+    private static final long ENTRY_CHARGE_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    private static final long ORDER_CHARGE_NS = TimeUnit.MICROSECONDS.toNanos(1);
+    private static final long MAX_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private final Holder holder;
     private final Contracts contracts;
     private final SampledMargins margins;
     private final ConfirmedPositions confirmed;
@@ -42,11 +45,13 @@ final class ReserveNeeds {
     private long evaluationCount;
 
     ReserveNeeds(
+            Holder holder,
             Contracts contracts,
             SampledMargins margins,
             ConfirmedPositions confirmed,
             Positions positions,
             OrderTable orders) {
+        this.holder = holder;
         this.contracts = contracts;
         this.margins = margins;
         this.confirmed = confirmed;
@@ -58,14 +63,21 @@ final class ReserveNeeds {
         return evaluationCount;
     }
 
-    /** Returns false if the account is large, and its member has used up its bisections. */
-    static boolean tryChargeBisection(AccountState account, long nowNs) {
+    /** Returns false if the account's member has used up its budget. */
+    boolean tryChargeBisection(AccountState account, long nowNs) {
         GatewayMember member = account.member;
-        if (account.isLarge && member.bisectionChargeEndNs < nowNs + MAX_BISECTION_CHARGE_NS) {
-            member.bisectionChargeEndNs = Math.max(member.bisectionChargeEndNs, nowNs) + BISECTION_CHARGE_NS;
-            return true;
+        if (member.bisectionChargeEndNs >= nowNs + MAX_CHARGE_NS) {
+            return false;
         }
-        return !account.isLarge;
+        member.bisectionChargeEndNs = Math.max(member.bisectionChargeEndNs, nowNs)
+                + countEntries(account) * ENTRY_CHARGE_NS
+                + account.orderCount * ORDER_CHARGE_NS;
+        return true;
+    }
+
+    /** Returns whether {@link #computeNeed} counts the retained margin. */
+    private static boolean countsRetention(AccountState account, long bisectedKey) {
+        return bisectedKey != NO_LEG || account.orderCount <= MAX_VISITED_ORDER_COUNT;
     }
 
     /** Returns the linear need of a large account with further lots whose bound is {@code addedBound}. It takes constant time. */
@@ -75,10 +87,7 @@ final class ReserveNeeds {
     }
 
     boolean isLarge(AccountState account) {
-        return confirmed.getLots().getEntryCount(account.index)
-                        + positions.getClosingLots().getEntryCount(account.index)
-                        + positions.getOpeningLots().getEntryCount(account.index)
-                > MAX_SMALL_ENTRY_COUNT;
+        return countEntries(account) > MAX_SMALL_ENTRY_COUNT;
     }
 
     /** Starts a computation on the confirmed positions, without any order. */
@@ -119,15 +128,17 @@ final class ReserveNeeds {
             ranges.selectLeg(further.contract, further.isLong, further.isOpening);
         }
         addOrders(ranges, bisectedKey, positions.getClosingLots(), positions.getOpeningLots());
-        LongArrayList keys = account.retainedKeys;
-        for (int index = 0; keys != null && index < keys.size(); index++) {
-            Order close = orders.getByKey(keys.getLong(index));
-            if (!close.isOpening) {
-                addRetention(ranges, close, further != null && further.replaced == close ? further : null);
+        boolean countsRetention = countsRetention(account, bisectedKey);
+        if (countsRetention && positions.getClosingLots().getEntryCount(account.index) > 0) {
+            for (Order order = orders.findFirstOrder(account); order != null; order = orders.findNextOrder(order)) {
+                // The shard retains nothing for a fenced epoch.
+                if (!order.isOpening && order.lotMargin < 0 && order.epoch == holder.getEpoch()) {
+                    addRetention(ranges, order, further != null && further.replaced == order ? further : null);
+                }
             }
         }
         if (further != null) {
-            addFurtherLots(ranges, further, /* canRetain= */ keys == null || keys.size() < MAX_RETAINED_CLOSE_COUNT);
+            addFurtherLots(ranges, further, countsRetention);
         }
         return ranges.computeReserve();
     }
@@ -147,7 +158,7 @@ final class ReserveNeeds {
         var retentions = new PositionStore();
         List<Order> closes =
                 orders.streamOrders(account).filter(order -> !order.isOpening).toList();
-        closes.forEach(close -> addRetention(account, close, /* sign= */ 1, retentions));
+        closes.forEach(close -> addRetention(close, /* sign= */ 1, retentions));
         if (account.bisectedOrderKey == NO_LEG) {
             account.bisectedOrderKey = closes.stream()
                     .max(Comparator.comparingInt(close -> close.heldLots))
@@ -167,10 +178,9 @@ final class ReserveNeeds {
     }
 
     /** Adds the cents that {@code order} retains in a relaxed need to {@code retentions}, or removes them if {@code sign} is -1. */
-    void addRetention(AccountState account, Order order, long sign, PositionStore retentions) {
+    void addRetention(Order order, long sign, PositionStore retentions) {
         if (!order.isOpening) {
-            long lotCents =
-                    account.isRetained(order) ? -exposure.computeFigures(order).getMaxLotMargin() : 0;
+            long lotCents = -exposure.computeFigures(order).getMaxLotMargin();
             // An outdated mark proves nothing about a loss.
             if (margins.isCurrent(order.contract)) {
                 lotCents = Math.max(lotCents, -contracts.computeUncoveredLoss(order));
@@ -179,6 +189,12 @@ final class ReserveNeeds {
             long cents = capCents(MarginMath.multiplySaturated(order.heldLots, lotCents));
             retentions.addLots(order.account, order.contract, order.isLongSide(), sign * cents);
         }
+    }
+
+    private int countEntries(AccountState account) {
+        return confirmed.getLots().getEntryCount(account.index)
+                + positions.getClosingLots().getEntryCount(account.index)
+                + positions.getOpeningLots().getEntryCount(account.index);
     }
 
     private void addOrders(

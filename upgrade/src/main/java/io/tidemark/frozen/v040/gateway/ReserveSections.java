@@ -144,7 +144,7 @@ final class ReserveSections {
             Snapshots.writeLongs(output, /* marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[4]);
             Snapshots.writeLongs(
                     output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);
-            output.writeInt(/* retainedKeyCount */ 0);
+
             output.writeInt(/* fencedOrderCount */ 0);
             output.write(
                     /* isLarge, isLinear, isRelaxed, isDeficitDue, hasUnconfirmedLots, followsEarlierRequest */ new byte
