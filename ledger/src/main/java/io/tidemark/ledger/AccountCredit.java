@@ -23,7 +23,7 @@ final class AccountCredit {
     /** What the margin terms that the gateway lacks have freed. */
     long termsCredit;
 
-    /** What the close reserve lacks for the orders of release 0.4.0 or earlier. */
+    /** What the account's fills can release too early, as its gateway has computed it. The pool blocks that amount. */
     long carriedDeficit;
 
     /** Whether the confirmed lots include an expired contract. They then earn no credit. */

@@ -45,7 +45,7 @@ class ShortfallMarksTest extends ScriptedTest {
 
     private void assertOrdersSurviveFall(int orderAccount, boolean isEngineBusy) {
         var close = createOrder(0, LONG_LEG, Side.SELL, Effect.CLOSE, 100, "110");
-        var order = createOrder(orderAccount, ORDERED_CONTRACT, Side.BUY, Effect.OPEN, 100, "100");
+        var order = createOrder(orderAccount, ORDERED_CONTRACT, Side.BUY, Effect.OPEN, 200, "100");
         assertSucceeds(
                 close,
                 order,
@@ -53,6 +53,7 @@ class ShortfallMarksTest extends ScriptedTest {
                 createOrder(SELLER, LONG_LEG, Side.SELL, Effect.OPEN, 1_000, "89.5"),
                 createOrder(SELLER, UNRELATED_CONTRACT, Side.SELL, Effect.OPEN, 1, "100"));
         runForMs(1_000);
+        assertFunds("38000", "2000");
         if (isEngineBusy) {
             exchange.sendRequest(createOrder(BUYER, UNRELATED_CONTRACT, Side.BUY, Effect.OPEN, 1, "100"));
             runForMs(10);
@@ -62,7 +63,8 @@ class ShortfallMarksTest extends ScriptedTest {
         exchange.sendRequest(createOrder(BUYER, LONG_LEG, Side.BUY, Effect.OPEN, 1_000, "89.5"));
         runForMs(1_000);
 
-        assertThat(List.of(describeEvents(close), describeEvents(order))).containsOnly(List.of("accepted 100"));
+        assertThat(describeEvents(close)).containsExactly("accepted 100");
+        assertThat(describeEvents(order)).containsExactly("accepted 200");
         assertThat(exchange.getLedgerFunds(MEMBER).requirement()).isLessThan(2_000_00);
     }
 
@@ -73,7 +75,7 @@ class ShortfallMarksTest extends ScriptedTest {
                     .addContract("X" + index, "P" + index, 0, "10", "0.5", "100", "85", "115", "0", 1);
         }
         ReferenceData referenceData = builder.addSpread("P0", 1, "P1", 1, "0.9")
-                .addMember("M0", "30000")
+                .addMember("M0", "40000")
                 .addMember("M1", "100000000")
                 .addMember("M2", "100000000")
                 .addAccount("A0", "M0", 0, "")
