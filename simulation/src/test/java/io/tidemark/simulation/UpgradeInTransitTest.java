@@ -111,11 +111,12 @@ class UpgradeInTransitTest {
     @MethodSource("listSeeds")
     void upgradeCancelsNoOrderAndFreesNoFundsTwice(long seed) throws IOException {
         var random = new SplittableRandom(seed);
-        runRandomSteps(random, random.nextInt(20, 120));
+        runRandomSteps(random, random.nextInt(5, 60));
         int eventCount = events.size();
 
         upgradeGroups();
-        runRandomSteps(random, 100);
+        spendAllFunds(random);
+        runRandomSteps(random, 50);
         blockedChannels.clear();
         runForMs(1_500);
 
@@ -170,11 +171,9 @@ class UpgradeInTransitTest {
                 int[] peers = {0, LAYOUT.getEngineGroup(random.nextInt(2)), SHARD};
                 int channel = peers[random.nextInt(3)] * GROUP_COUNT + peers[random.nextInt(3)];
                 blockedChannels.flip(channel);
-            } else if (action < 3) {
-                sendOrder(SPENDER, Y, Side.BUY, Effect.OPEN, LOT_UNIT, "99");
             } else if (action < 6 || orders.isEmpty()) {
                 Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
-                sendOrder(0, random.nextBoolean() ? X1 : X2, side, random.nextBoolean() ? Effect.OPEN : Effect.CLOSE, lots, "100");
+                sendOrder(0, random.nextBoolean() ? X1 : X2, side, random.nextInt(3) == 0 ? Effect.OPEN : Effect.CLOSE, lots, "100");
             } else {
                 Order order = orders.get(Math.max(0, orders.size() - 1 - random.nextInt(4)));
                 if (action < 7) {
@@ -185,6 +184,28 @@ class UpgradeInTransitTest {
                 }
             }
             runForMs(random.nextInt(8) == 0 ? 20 : random.nextInt(3));
+        }
+    }
+
+    /** Fills one side of the hedge while some of gateway 0's messages are late, and orders as much as the shard then grants. */
+    private void spendAllFunds(SplittableRandom random) {
+        blockedChannels.clear();
+        if (random.nextBoolean()) {
+            blockChannel(0, SHARD);
+        }
+        for (int engine = 0; engine < LAYOUT.engineCount(); engine++) {
+            if (random.nextBoolean()) {
+                blockChannel(LAYOUT.getEngineGroup(engine), random.nextInt(4) == 0 ? SHARD : 0);
+            }
+        }
+        runForMs(10);
+        Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+        for (int contract : List.of(X1, X2)) {
+            sendOrder(COUNTERPARTY, contract, side, Effect.OPEN, 1_000, "100");
+        }
+        for (int count = 0; count < EQUITY / (LOT_UNIT * 100_00); count++) {
+            runForMs(10);
+            sendOrder(SPENDER, Y, Side.BUY, Effect.OPEN, LOT_UNIT, "99");
         }
     }
 
@@ -326,6 +347,6 @@ class UpgradeInTransitTest {
                 .build();
         return new Exchange(
                 referenceData,
-                CarriedPositions.builder(referenceData).add(0, X1, 60, 0).build());
+                CarriedPositions.builder(referenceData).add(0, X1, 160, 0).add(0, X2, 0, 100).build());
     }
 }
