@@ -8,7 +8,6 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -173,7 +173,13 @@ class UpgradeInTransitTest {
                 blockedChannels.flip(channel);
             } else if (action < 6 || orders.isEmpty()) {
                 Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
-                sendOrder(0, random.nextBoolean() ? X1 : X2, side, random.nextInt(3) == 0 ? Effect.OPEN : Effect.CLOSE, lots, "100");
+                sendOrder(
+                        0,
+                        random.nextBoolean() ? X1 : X2,
+                        side,
+                        random.nextInt(3) == 0 ? Effect.OPEN : Effect.CLOSE,
+                        lots,
+                        "100");
             } else {
                 Order order = orders.get(Math.max(0, orders.size() - 1 - random.nextInt(4)));
                 if (action < 7) {
@@ -251,14 +257,16 @@ class UpgradeInTransitTest {
         }
         sendRequest(
                 account,
-                Messages.encode(new NewOrderEncoder(), message -> message.account(account)
-                        .orderId(order.orderId())
-                        .quantity(lots)
-                        .price(Prices.parse(price))
-                        .contract(contract)
-                        .side(side)
-                        .effect(effect)
-                        .timeInForce(isImmediate ? TimeInForce.IOC : TimeInForce.DAY)));
+                Messages.encode(
+                        new NewOrderEncoder(),
+                        message -> message.account(account)
+                                .orderId(order.orderId())
+                                .quantity(lots)
+                                .price(Prices.parse(price))
+                                .contract(contract)
+                                .side(side)
+                                .effect(effect)
+                                .timeInForce(isImmediate ? TimeInForce.IOC : TimeInForce.DAY)));
     }
 
     private void sendCancel(Order order) {
@@ -347,6 +355,9 @@ class UpgradeInTransitTest {
                 .build();
         return new Exchange(
                 referenceData,
-                CarriedPositions.builder(referenceData).add(0, X1, 160, 0).add(0, X2, 0, 100).build());
+                CarriedPositions.builder(referenceData)
+                        .add(0, X1, 160, 0)
+                        .add(0, X2, 0, 100)
+                        .build());
     }
 }
