@@ -51,6 +51,7 @@ final class AccountState {
     // use.
     // The slack, and the bound of the ordered and the unconfirmed lots, are 0 unless the account is large.
     long marginVersion = -1;
+    long hedgedProducts = -1;
     long hedgeCredit;
     long linearSlack;
     long orderedBound;
@@ -195,6 +196,7 @@ final class AccountState {
             Snapshots.writeLongs(
                     output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve, lossHold);
             Snapshots.writeLongs(output, hasConfirmedLots ? marginVersion : -1, hedgeCredit, linearSlack, orderedBound);
+            output.writeLong(hasConfirmedLots ? hedgedProducts : -1);
             Snapshots.writeLongs(output, bisectedOrderKey, claimedReserve, claimedReserve > 0 ? reserveDeadlineNs : 0);
             output.writeInt(fencedOrderCount);
             output.writeBoolean(isLarge);
@@ -218,6 +220,7 @@ final class AccountState {
             hedgeCredit = input.readLong();
             linearSlack = input.readLong();
             orderedBound = input.readLong();
+            hedgedProducts = input.readLong();
             bisectedOrderKey = input.readLong();
             claimedReserve = input.readLong();
             reserveDeadlineNs = input.readLong();

@@ -95,6 +95,9 @@ final class CloseReserves {
             return 0;
         }
         margins.sampleMarksIfDue();
+        if (!canRemoveCredit(account, further.contract)) {
+            return 0;
+        }
         long bound = margins.getLinearBounds().computeBound(further.contract, further.isOpening, further.lots);
         if (bound == 0 && further.isOpening) {
             return 0;
@@ -358,6 +361,10 @@ final class CloseReserves {
         Snapshots.readEach(input, () -> scheduleResize(accounts.getAccount(input.readInt())));
         scheduleDeadlineNs = input.readLong();
         exits.readSnapshot(input, accounts);
+    }
+
+    private boolean canRemoveCredit(AccountState account, int contract) {
+        return margins.getCreditRanges().canRemoveCredit(account.hedgedProducts, contract);
     }
 
     private boolean allowsDeficit(AccountState account) {

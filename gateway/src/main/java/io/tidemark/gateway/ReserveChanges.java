@@ -68,6 +68,7 @@ final class ReserveChanges {
             return;
         }
         for (AccountState account : accounts.getAccounts()) {
+            account.hedgedProducts = -1;
             if (hasNewSpread && account.hasConfirmedLots && (account.closingLots > 0 || account.hasUnconfirmedLots)) {
                 previousRanges.loadPositions(confirmed.getLots(), account.index);
                 reserves.reviewReserve(account, previousRanges.getMaxCredit());

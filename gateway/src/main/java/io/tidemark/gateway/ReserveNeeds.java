@@ -95,6 +95,7 @@ final class ReserveNeeds {
         evaluationCount++;
         CreditRanges ranges = margins.getCreditRanges();
         ranges.loadPositions(confirmed.getLots(), account.index);
+        account.hedgedProducts = ranges.getHedgedProducts();
         return ranges;
     }
 

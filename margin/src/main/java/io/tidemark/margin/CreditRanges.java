@@ -61,6 +61,13 @@ public final class CreditRanges {
     private long legRetention;
     private long legSideRetention;
 
+    // Sets of products, by their indexes modulo 64: those with spreads, those whose calendar charge can exceed the
+    // credit of a pair of
+    // lots, and those in which the positions earn credit.
+    private long linkedProducts;
+    private long overchargedProducts;
+    private long hedgedProducts;
+
     private boolean hasOrders;
     private long maxCredit;
     private long maxSpreadCredit;
@@ -91,6 +98,19 @@ public final class CreditRanges {
                         Math.min(minUnitMargins[product], margins.minMargins[contract] / terms.weights[contract]);
             }
         }
+        overchargedProducts = 0;
+        for (int product = 0; product < minUnitMargins.length; product++) {
+            linkedProducts |= terms.linkedProducts[product].length > 0 ? 1L << product : 0;
+            overchargedProducts |= terms.calendarCharges[product] > 2 * minUnitMargins[product] ? 1L << product : 0;
+        }
+    }
+
+    /** Returns false if no order in {@code contract} can remove credit from positions with these {@link #getHedgedProducts}. */
+    public boolean canRemoveCredit(long productSet, int contract) {
+        long exposed = productSet | overchargedProducts;
+        // A fill in a hedged product can form a spread, and a bisected reserve may count on its credit.
+        exposed |= (exposed & linkedProducts) == 0 ? 0 : linkedProducts;
+        return (exposed >>> terms.products[contract] & 1) != 0;
     }
 
     /** Starts a computation. The account's lots in {@code positions} must not change during it. */
@@ -123,10 +143,12 @@ public final class CreditRanges {
                             margins.maxMargins[contract],
                             terms.weights[contract]);
         }
+        hedgedProducts = hasOverflow() ? -1 : 0;
         maxSpreadCredit = hasOverflow() ? totalCents : computeMaxSpreadCredit();
         long credit = maxSpreadCredit;
         for (int index = 0; index < productCount; index++) {
             credit += changes[index].computeMaxCredit();
+            hedgedProducts |= changes[index].holdsBothSides() ? 1L << products[index] : 0;
         }
         maxCredit = hasOverflow() ? totalCents : Math.max(0, credit);
     }
@@ -134,6 +156,11 @@ public final class CreditRanges {
     /** Returns the greatest hedge credit of the positions. It is exact if their margins are known. */
     public long getMaxCredit() {
         return maxCredit;
+    }
+
+    /** Returns an opaque summary of the positions for {@link #canRemoveCredit}. It holds at all marks, and -1 for any positions. */
+    public long getHedgedProducts() {
+        return hedgedProducts;
     }
 
     /** Returns the part of {@link #getMaxCredit} that spreads earn. */
@@ -285,6 +312,7 @@ public final class CreditRanges {
             ProductChange legA = changes[indexes[spread.productA()]];
             ProductChange legB = changes[indexes[spread.productB()]];
             long count = consumeRemainders(spread, legA, legB);
+            hedgedProducts |= count > 0 ? linkedProducts : 0;
             credit += legA.computeMaxLegCredit(spread.creditRate(), count * spread.ratioA())
                     + legB.computeMaxLegCredit(spread.creditRate(), count * spread.ratioB());
         }

@@ -99,6 +99,10 @@ final class ProductChange {
         (isLong ? longChange : shortChange).retainedMargin += cents;
     }
 
+    boolean holdsBothSides() {
+        return longUnits > 0 && shortUnits > 0;
+    }
+
     void resetRemainders() {
         remainder = getDelta();
         minRemainder = getMinDelta();

@@ -221,6 +221,24 @@ class ReserveBoundsPropertyTest {
     }
 
     @Test
+    void orderOutsideTheHedgedProductsAddsNothing() {
+        int outsideCount = 0;
+        for (int seed = 0; seed < TRIAL_COUNT; seed++) {
+            var trial = new Trial(seed, 2 + seed % 2, /* maxStaleCount= */ 0);
+            long products = trial.ranges.getHedgedProducts();
+            long reserve = trial.computeExactReserve(/* countsRetention= */ false);
+            if (trial.orders.removeIf(order -> !trial.ranges.canRemoveCredit(products, order.contract()))) {
+                outsideCount++;
+                assertThat(trial.computeExactReserve(/* countsRetention= */ false))
+                        .as("seed %d", seed)
+                        .isEqualTo(reserve);
+            }
+        }
+
+        assertThat(outsideCount).isGreaterThan(TRIAL_COUNT / 20);
+    }
+
+    @Test
     void bisectionIsExactForMostSingleOrders() {
         int inexactCount = 0;
         for (int seed = 0; seed < TRIAL_COUNT; seed++) {

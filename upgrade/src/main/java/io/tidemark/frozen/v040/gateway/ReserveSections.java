@@ -142,6 +142,7 @@ final class ReserveSections {
                     revokedReserve, /* lossHold */
                     0);
             Snapshots.writeLongs(output, /* marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[4]);
+            output.writeLong(/* hedgedProducts */ -1);
             Snapshots.writeLongs(
                     output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);
 
