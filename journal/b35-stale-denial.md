@@ -25,3 +25,18 @@ so a member with positions is rate-limited too. The test is `orderThatFitsAfterA
 **Script.** The tester's `orders/stale_denial_after_cancel` passes.
 
 **Cost.** Those rejections take a round trip to the ledger, and get `credit_unavailable` if it is unreachable.
+
+## Release 0.5.0: the claim waits
+
+The argument above omits a third choice: the order can wait. A denial now applies only to the claims that preceded its request, and beyond a burst of 20 a slice repeats a request
+every 50 ms. One request then answers all orders of those 50 ms. The denial no longer states the other holders' loans. It names its request instead, because the denial of a replaced request is older than the claims that replaced it.
+
+| Flood | Before | Paced |
+|---|---|---|
+| `unfunded-flood`, 8 gateways, 2 s, about 10,000 orders: requests to the ledger | under 24 | under 500 |
+| An order that fits after 100 denials and a cancel elsewhere | Rejected | Accepted |
+
+**Wrong guess.** A smaller claim still replaced the paced request in flight, which doubled the rate: 59 requests instead of 41 in `EscrowTest`. A claim above the threshold now waits for the response.
+
+**What stays.** The shard still revokes denials, which ends the wait early and restores the slices. An engine does not wait for the pace, because each unfunded resting order would delay another member's order by 50 ms.
+Beyond 20 denials in a burst, it can therefore cancel an order for one commit after its funds were freed (B592, `EscrowTest`).

@@ -43,7 +43,7 @@
     <field name="sequence" id="1" type="int64" description="The gapless event number of the account, from 1"/>
     <field name="requestId" id="2" type="int64" description="The request that this event answers, or 0"/>
     <field name="orderId" id="3" type="int64"/>
-    <field name="tradeId" id="4" type="int64"/>
+    <field name="tradeId" id="4" type="int64" description="Of a fill. A rejection with DUPLICATE_ORDER_ID has the account's highest order id here"/>
     <field name="quantity" id="5" type="int64"/>
     <field name="price" id="6" type="int64" presence="optional"/>
     <field name="amount" id="7" type="int64"/>

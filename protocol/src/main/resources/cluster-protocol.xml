@@ -244,7 +244,8 @@
     <field name="threshold" id="2" type="int64"/>
     <field name="returnedTotal" id="3" type="int64" description="The sum of the returns of this holder that threshold includes"/>
     <field name="epoch" id="4" type="int32"/>
-    <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="The loans of the other holders and the collected margin, which a cancel or a close there can free"/>
+    <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="Unused since version 5"/>
+    <field name="requestNumber" id="6" type="int64" sinceVersion="5" description="The request that this answers"/>
   </sbe:message>
 
   <!-- Shard to engine, for a position limit that was lowered: cancel the newest opening orders until the others have at
@@ -272,6 +273,11 @@
   <sbe:message name="LeaseGrant" id="131">
     <field name="requestTimeNs" id="1" type="int64"/>
     <field name="epoch" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Shard to gateway: its lease does not cover these members, whose figures lack a mark. Replaces the shard's previous set. -->
+  <sbe:message name="LeaseSuspension" id="552" sinceVersion="5">
+    <data name="members" id="1" type="Bytes" description="A little-endian bit set of member indexes"/>
   </sbe:message>
 
   <!-- Shard to every engine: ends this epoch of the gateway and all older ones. -->

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A new order.
  *
- * @param orderId positive, and increasing for each account
+ * @param orderId positive, and increasing for each account within a trading day
  * @param price null for a market order
  */
 public record Order(

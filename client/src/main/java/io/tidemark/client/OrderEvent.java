@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import java.math.BigDecimal;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param price the order's or the fill's; null if there is none
  * @param amount the margin now frozen (accepted, replaced), collected (filled) or released (cancelled)
  * @param tradeId of a fill, and the same on both sides. The fill that closes a position at an expiry has the trade id 0, the order id 0
- *     and the reason {@code EXPIRED}
+ *     and the reason {@code EXPIRED}. In a rejection, see {@link #findHighestOrderId}
  * @param reason why a request was rejected or an order cancelled, otherwise {@code NONE}
  */
 public record OrderEvent(
@@ -38,6 +39,11 @@ public record OrderEvent(
         Reason reason) {
     public boolean isRejection() {
         return type == EventType.REJECTED || type == EventType.REPLACE_REJECTED || type == EventType.CANCEL_REJECTED;
+    }
+
+    /** Returns the id that the account's next order must exceed, if this is a rejection with {@code DUPLICATE_ORDER_ID}. */
+    public OptionalLong findHighestOrderId() {
+        return reason == Reason.DUPLICATE_ORDER_ID && tradeId > 0 ? OptionalLong.of(tradeId) : OptionalLong.empty();
     }
 
     static OrderEvent decode(AccountEventDecoder event, Directory directory) {

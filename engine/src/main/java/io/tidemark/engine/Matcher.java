@@ -353,7 +353,7 @@ final class Matcher {
             releaseReservedMakerCredit();
         }
         order.setClaimedTopUp(claimedAmount);
-        return holder.claimCredit(slice, claimedAmount, order.getAccount(), order.getDeadlineNs());
+        return holder.claimCreditUnpaced(slice, claimedAmount, order.getAccount(), order.getDeadlineNs());
     }
 
     private ClaimResult takeMakerTopUp(BookOrder taker, long takerTopUp, BookOrder maker, long amount) {
@@ -373,7 +373,7 @@ final class Matcher {
         }
         releaseReservedMakerCredit();
         taker.setClaimedTopUp(amount);
-        ClaimResult result = holder.claimCredit(slice, amount, taker.getAccount(), taker.getDeadlineNs());
+        ClaimResult result = holder.claimCreditUnpaced(slice, amount, taker.getAccount(), taker.getDeadlineNs());
         if (result == ClaimResult.PENDING) {
             waitingOrders.setMakerMember(taker.getAccount(), getMember(maker));
         }

@@ -76,6 +76,7 @@ class EngineTest {
                 fixture.beginMessage(new DenialEncoder())
                         .resource(UNFUNDED_RESOURCE)
                         .threshold(1)
+                        .requestNumber(1)
                         .returnedTotal(0)
                         .epoch(0));
         assertThat(fixture.gatewayOutput).containsExactly("removed 2 insufficient_funds");

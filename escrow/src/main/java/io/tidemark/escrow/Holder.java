@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
@@ -30,10 +29,6 @@ public final class Holder {
     /** Keeps the sum of all queued claims within a {@code long}. */
     private static final long MAX_QUEUED_CLAIM = 1L << 44;
 
-    // A slice repeats at most 10 denied requests a second, in bursts of 50.
-    private static final long RECHECK_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long MAX_RECHECK_CHARGE_NS = TimeUnit.SECONDS.toNanos(5);
-
     private final int group;
     private final OpeningAllocation opening;
     private final AllocationPolicy policy;
@@ -46,6 +41,7 @@ public final class Holder {
     private final Queue<Slice> dirtySlices = new ArrayDeque<>();
     private final ParkedClaims parkedClaims = new ParkedClaims();
     private final RefillTime refillTime = new RefillTime();
+    private final DenialPacer denialPacer = new DenialPacer();
     private final Consumer<Slice> dirtyMarker = this::markDirty;
     private LongUnaryOperator deadlineExtender = claimId -> 0;
     private int epoch;
@@ -115,12 +111,19 @@ public final class Holder {
         return claimCredit(slice, amount, claimId, nowNs, deadlineNs);
     }
 
+    /** Like {@link #claimCredit(Slice, long, long, long)}, but the latest denial applies if the claim would wait for the rate limit of requests. */
+    public ClaimResult claimCreditUnpaced(Slice slice, long amount, long claimId, long deadlineNs) {
+        boolean isPaced =
+                amount > slice.idle && amount >= slice.denialThreshold && nowNs < DenialPacer.getNextRequestNs(slice);
+        return isPaced ? ClaimResult.DENIED : claimCredit(slice, amount, claimId, deadlineNs);
+    }
+
     /** Like {@link #claimCredit(Slice, long, long, long)}, for a request that has been waiting since {@code arrivalNs}. */
     public ClaimResult claimCredit(Slice slice, long amount, long claimId, long arrivalNs, long deadlineNs) {
         if (tryTake(slice, amount, arrivalNs)) {
             return ClaimResult.GRANTED;
         }
-        expireDoubtfulDenial(slice, amount, arrivalNs);
+
         if (isDenied(slice, amount, arrivalNs)) {
             return ClaimResult.DENIED;
         }
@@ -266,14 +269,13 @@ public final class Holder {
     /** Resolves the claims that can be, and sends this entry's returns and requests. */
     public void endEntry() {
         ledger.drainHeldBackSlices(dirtyMarker);
+        denialPacer.drainDueSlices(nowNs, dirtyMarker);
         do {
             for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
                 grantParkedClaims(slice);
                 if (!ledger.tryHoldBack(slice)) {
                     ledger.sendDueReturn(slice, epoch);
-                    if (ledger.sendDueRequest(slice, epoch, nowNs)) {
-                        requestCount++;
-                    }
+                    sendDueRequest(slice);
                 }
                 slice.isDirty = false;
             }
@@ -302,7 +304,7 @@ public final class Holder {
     }
 
     public long getNextDeadlineNs() {
-        return parkedClaims.getNextDeadlineNs();
+        return Math.min(parkedClaims.getNextDeadlineNs(), denialPacer.getNextDeadlineNs());
     }
 
     /** Moves to {@code newEpoch} if it is later: drops all idle credit and fails the pending claims. */
@@ -342,6 +344,7 @@ public final class Holder {
         slices.writeSnapshot(output);
         parkedClaims.writeSnapshot(output);
         ledger.writeSnapshot(output);
+        denialPacer.writeSnapshot(output);
         Invariant.check(dirtySlices.isEmpty(), "endEntry follows the last claim or release of an entry");
     }
 
@@ -352,6 +355,30 @@ public final class Holder {
         slices.readSnapshot(input);
         parkedClaims.readSnapshot(input, this::getSlice);
         ledger.readSnapshot(input, this::getSlice);
+        denialPacer.readSnapshot(input, this::getSlice);
+    }
+
+    private void sendDueRequest(Slice slice) {
+        boolean repeatsDenial = slice.denialThreshold != Slice.NO_DENIAL
+                && parkedClaims.hasClaims(slice)
+                && parkedClaims.getSmallestAmount(slice) >= slice.denialThreshold;
+        if ((!repeatsDenial || tryRepeatRequest(slice)) && ledger.sendDueRequest(slice, epoch, nowNs)) {
+            requestCount++;
+        }
+    }
+
+    /** Returns whether the slice may repeat a denied request now. Its claims get a whole timeout from the time of that request. */
+    private boolean tryRepeatRequest(Slice slice) {
+        if (slice.requestTimeNs != Slice.NO_REQUEST) {
+            return false;
+        }
+        long deadlineNs = Math.max(nowNs, DenialPacer.getNextRequestNs(slice)) + getParkTimeoutNs();
+        for (Claim claim : parkedClaims.listClaims(slice)) {
+            if (claim.deadlineNs < deadlineNs) {
+                parkedClaims.postponeClaim(claim, deadlineNs);
+            }
+        }
+        return denialPacer.tryChargeRequest(slice, nowNs);
     }
 
     private void onAllocation(AllocationDecoder allocation) {
@@ -375,10 +402,6 @@ public final class Holder {
         slice.enforceAllowance();
         slice.idle = Math.addExact(slice.idle, allocation.amount());
         slice.grantedTotal += allocation.amount();
-        if (allocation.amount() > 0 && slice.recheckChargeEndNs > nowNs) {
-            // Only a repetition that fails counts against the rate limit.
-            slice.recheckChargeEndNs -= RECHECK_CHARGE_NS;
-        }
         if (slice.requestTimeNs != Slice.NO_REQUEST && allocation.requestNumber() == slice.requestCount) {
             updateShortage(slice, allocation);
             refillTime.addSample(nowNs - slice.requestTimeNs - allocation.requestAgeNs());
@@ -409,15 +432,19 @@ public final class Holder {
             return;
         }
         Slice slice = getSlice(denial.resource());
+        boolean isFunds = ResourceIds.isFunds(slice.resource);
+        if (isFunds && denial.requestNumber() > 0 && denial.requestNumber() != slice.requestCount) {
+            // The shard responds to the later request too.
+            return;
+        }
         long unseenReturns = slice.returnedTotal - denial.returnedTotal() + slice.returning;
         slice.denialThreshold = SaturatingMath.add(denial.threshold(), unseenReturns);
         // The response to an early request would revoke the denial, and the next claim would ask again.
         slice.refillCeiling = 0;
-        slice.lentElsewhere = ResourceIds.isFunds(slice.resource) ? Math.max(0, denial.lentElsewhere()) : 0;
-        slice.denialRequestTimeNs = slice.requestTimeNs;
+        slice.denialRequestTimeNs = isFunds ? slice.requestTimeNs : nowNs;
         slice.requestTimeNs = Slice.NO_REQUEST;
         grantParkedClaims(slice);
-        if (ResourceIds.isFunds(slice.resource)) {
+        if (isFunds) {
             denyParkedClaims(slice);
         } else {
             // The denial of a limit leaves out this slice. It is not remembered, because a gateway can free lots and
@@ -427,17 +454,6 @@ public final class Holder {
             expireDenial(slice);
         }
         markDirty(slice);
-    }
-
-    /** A cancel or a close at another holder is confirmed to its client before the ledger's revocation of a denial can arrive here. */
-    private void expireDoubtfulDenial(Slice slice, long amount, long arrivalNs) {
-        if (amount >= slice.denialThreshold
-                && amount - slice.denialThreshold < slice.lentElsewhere
-                && arrivalNs > slice.denialRequestTimeNs
-                && slice.recheckChargeEndNs < nowNs + MAX_RECHECK_CHARGE_NS) {
-            slice.recheckChargeEndNs = Math.max(slice.recheckChargeEndNs, nowNs) + RECHECK_CHARGE_NS;
-            expireDenial(slice);
-        }
     }
 
     private void denyParkedClaims(Slice slice) {
@@ -463,8 +479,9 @@ public final class Holder {
         }
     }
 
+    /** A cancel or a close at another holder may have freed the amount of a claim that is newer than the denial. */
     private boolean isDenied(Slice slice, long amount, long arrivalNs) {
-        return amount >= slice.denialThreshold
+        return (amount >= slice.denialThreshold && arrivalNs <= slice.denialRequestTimeNs)
                 || (isBeyondShortageBudget(slice, amount, arrivalNs) && refillTime.isOverdue(nowNs - arrivalNs));
     }
 

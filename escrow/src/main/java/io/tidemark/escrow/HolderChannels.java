@@ -61,14 +61,16 @@ final class HolderChannels {
         writer.send(loan.holder, allocationEncoder);
     }
 
-    void sendDenial(Pool pool, Loan loan, long threshold) {
+    void sendDenial(Pool pool, WaitingRequest request, long threshold) {
+        Loan loan = request.loan;
 
         writer.begin(denialEncoder)
                 .resource(pool.resource)
                 .threshold(threshold)
                 .returnedTotal(loan.returnedTotal)
                 .epoch(loan.epoch)
-                .lentElsewhere(pool.getOutstanding() - loan.outstanding + pool.getSettled());
+                .lentElsewhere(0)
+                .requestNumber(request.requestNumber);
         writer.send(loan.holder, denialEncoder);
     }
 

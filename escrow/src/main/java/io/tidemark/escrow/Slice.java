@@ -49,7 +49,7 @@ public final class Slice {
     /** The sum of the claims, with exponential decay. */
     long grossDemand;
 
-    /** A claim of at least this amount is denied without asking the ledger. */
+    /** A claim of at least this amount is denied if it arrived by {@link #denialRequestTimeNs}. */
     long denialThreshold = NO_DENIAL;
 
     long requestTimeNs = NO_REQUEST;
@@ -90,13 +90,11 @@ public final class Slice {
     @Nullable
     Shortage shortage;
 
-    /** As of the latest denial: what the other holders had, and when its request was sent. */
-    long lentElsewhere;
-
+    /** When the request of the latest denial was sent. */
     long denialRequestTimeNs;
 
     /** The rate limit of the requests that repeat a denied one is used up until this time. */
-    long recheckChargeEndNs;
+    long repeatChargeEndNs;
 
     int allocationNumber;
     long requestCount;
@@ -261,9 +259,10 @@ public final class Slice {
         output.writeLong(firstDemandWindow);
         output.writeLong(reportedDemand);
         output.writeBoolean(isReportDue);
-        output.writeBoolean(lentElsewhere != 0 || recheckChargeEndNs != 0);
-        if (lentElsewhere != 0 || recheckChargeEndNs != 0) {
-            Snapshots.writeLongs(output, lentElsewhere, denialRequestTimeNs, recheckChargeEndNs);
+        boolean hasDenial = denialRequestTimeNs != 0 || repeatChargeEndNs != 0;
+        output.writeBoolean(hasDenial);
+        if (hasDenial) {
+            Snapshots.writeLongs(output, denialRequestTimeNs, repeatChargeEndNs);
         }
         boolean hasRareFields = provisional != 0
                 || isProvisionalReported
@@ -306,9 +305,9 @@ public final class Slice {
         slice.reportedDemand = input.readLong();
         slice.isReportDue = input.readBoolean();
         if (input.readBoolean()) {
-            slice.lentElsewhere = input.readLong();
+
             slice.denialRequestTimeNs = input.readLong();
-            slice.recheckChargeEndNs = input.readLong();
+            slice.repeatChargeEndNs = input.readLong();
         }
         if (input.readBoolean()) {
             slice.provisional = input.readLong();

@@ -12,8 +12,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.OpeningRule;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EscrowTest {
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
@@ -48,32 +51,64 @@ class EscrowTest {
     }
 
     @Test
-    void exhaustedMemberIsDeniedLocallyIfNoReleaseElsewhereCanCoverTheClaim() {
-        escrow.completeClaim(1, CAPACITY);
-        escrow.completeClaim(1, 1);
-        long messageCount = escrow.messageCount;
-        for (int amount = 1_000; amount > 0; amount--) {
-            escrow.advanceTime(SECOND_NS);
-            assertThat(escrow.completeClaim(1, amount)).isEqualTo(DENIED);
-        }
-        assertThat(escrow.messageCount).isEqualTo(messageCount);
-    }
-
-    @Test
-    void exhaustedMemberIsDeniedLocallyUntilCreditIsReleasedElsewhere() {
+    void floodOfAnExhaustedMemberIsDeniedWithFewRequests() {
         escrow.completeClaim(0, CAPACITY);
         escrow.completeClaim(1, 10);
         long messageCount = escrow.messageCount;
+        List<Long> claimIds = new ArrayList<>();
         for (int amount = 1_000; amount > 0; amount--) {
             escrow.advanceTime(SECOND_NS / 1_000);
-            assertThat(escrow.completeClaim(1, amount)).isEqualTo(DENIED);
+
+            claimIds.add(escrow.startClaim(1, amount));
+            escrow.deliverAll();
         }
-        // A burst of 50 requests and 10 more in this second, each with its denial.
-        assertThat(escrow.messageCount).isLessThanOrEqualTo(messageCount + 2 * 61);
+        escrow.restartFromSnapshots();
+        escrow.advanceTime(SECOND_NS / 20);
+        escrow.deliverAll();
+
+        assertThat(claimIds).map(escrow::getResult).containsOnly(DENIED);
+        // A burst of 20 requests and 21 more in this time, each with its denial.
+        assertThat(escrow.messageCount).isLessThanOrEqualTo(messageCount + 2 * 41);
 
         escrow.release(0, 10);
         escrow.deliverAll();
         assertThat(escrow.completeClaim(1, 10)).isEqualTo(GRANTED);
+    }
+
+    @Test
+    void denialDoesNotApplyToAClaimThatIsNewerThanItsRequest() {
+        escrow.completeClaim(0, CAPACITY);
+        escrow.completeClaim(1, 1);
+        escrow.advanceTime(SECOND_NS);
+        escrow.startClaim(1, 20);
+        escrow.deliverToLender(1);
+        escrow.advanceTime(1);
+        escrow.release(0, 10);
+        long claimId = escrow.startClaim(1, 10);
+
+        escrow.deliverToHolder(1);
+        escrow.deliverAll();
+
+        assertThat(escrow.getResult(claimId)).isEqualTo(GRANTED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B592: beyond the rate limit, an engine applies a denial whose revocation is in transit",
+            withExceptions = AssertionError.class)
+    void unpacedClaimThatFitsAfterAFloodAndAReleaseElsewhereIsNotDenied() {
+        escrow.completeClaim(0, CAPACITY);
+        for (int attempt = 0; attempt < 30; attempt++) {
+            escrow.advanceTime(1);
+            escrow.startClaim(GATEWAY_COUNT, 10);
+            escrow.deliverAll();
+        }
+        escrow.release(0, 1_000);
+        escrow.advanceTime(1);
+        Holder engine = escrow.holders[GATEWAY_COUNT];
+
+        assertThat(engine.claimCreditUnpaced(engine.getSlice(FUNDS), 10, /* claimId= */ -1, SECOND_NS))
+                .isNotEqualTo(DENIED);
     }
 
     @Test

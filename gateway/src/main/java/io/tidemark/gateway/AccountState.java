@@ -96,6 +96,9 @@ final class AccountState {
     @Nullable
     ParkedQueue queue;
 
+    /** The highest order id at the latest settlement, or 0 once the ids have started again. */
+    long previousDayOrderId;
+
     AccountState(int index, GatewayMember member, int group, int groupShard, int groupLimitRow) {
         this.index = index;
         this.member = member;
@@ -107,6 +110,21 @@ final class AccountState {
     /** Returns the id that a new order must exceed. An undecided order uses up its id until it is rejected. */
     long getHighestOrderId() {
         return lastUndecidedOrder == null ? lastOrderId : Math.max(lastOrderId, lastUndecidedOrder.orderId);
+    }
+
+    /** Follows a settlement. */
+    void allowOrderIdRestart() {
+        previousDayOrderId = getHighestOrderId();
+    }
+
+    /** Starts the order ids again, if the account has had no order accepted on this trading day, and has no live order with a client's id. */
+    boolean tryRestartOrderIds() {
+        if (lastOrderId > previousDayOrderId || lastPositiveSlot != OrderTable.NO_SLOT) {
+            return false;
+        }
+        lastOrderId = 0;
+        previousDayOrderId = 0;
+        return true;
     }
 
     /** Returns the oldest undecided order that matches {@code reservation}. The engine gives its lots to the same one. */

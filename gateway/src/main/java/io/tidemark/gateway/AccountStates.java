@@ -4,6 +4,7 @@ import io.tidemark.escrow.Holder;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -125,6 +126,22 @@ final class AccountStates {
     }
 
     /** The settings must be restored first. */
+    void writePreviousDayOrderIds(DataOutput output) throws IOException {
+        Snapshots.writeEach(
+                output,
+                getAccounts().stream()
+                        .filter(account -> account.previousDayOrderId > 0)
+                        .toList(),
+                account -> {
+                    output.writeInt(account.index);
+                    output.writeLong(account.previousDayOrderId);
+                });
+    }
+
+    void readPreviousDayOrderIds(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> getAccount(input.readInt()).previousDayOrderId = input.readLong());
+    }
+
     void readSnapshot(DataInput input) throws IOException {
         applySettings();
         for (AccountState account : accounts) {

@@ -397,7 +397,9 @@ final class Admission {
             return violation;
         }
         if (request.orderId <= account.getHighestOrderId() && !request.isFromFix()) {
-            return request.orderId <= 0 ? Reason.INVALID_ORDER_ID : Reason.DUPLICATE_ORDER_ID;
+            if (request.orderId <= 0 || !account.tryRestartOrderIds()) {
+                return request.orderId <= 0 ? Reason.INVALID_ORDER_ID : Reason.DUPLICATE_ORDER_ID;
+            }
         }
         if (request.quantity > contracts.getMaxOrderQuantity(request.contract)) {
             return Reason.MAX_ORDER_SIZE;
@@ -407,7 +409,7 @@ final class Admission {
 
     private static boolean dependsOnSettings(Reason violation) {
         return switch (violation) {
-            case UNKNOWN_CONTRACT, HALTED, PRICE_LIMIT, MAX_ORDER_SIZE, KILL_SWITCH -> true;
+            case UNKNOWN_CONTRACT, HALTED, PRICE_LIMIT, DUPLICATE_ORDER_ID, MAX_ORDER_SIZE, KILL_SWITCH -> true;
             default -> false;
         };
     }

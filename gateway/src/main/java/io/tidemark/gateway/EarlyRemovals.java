@@ -29,6 +29,9 @@ final class EarlyRemovals {
 
     private final OrderRemovedEncoder reportEncoder = new OrderRemovedEncoder();
     private final OrderRemovedDecoder reportDecoder = new OrderRemovedDecoder();
+    /** Orders with lower keys are of an earlier trading day. */
+    private long firstKeyOfDay;
+
     private long entryTimeNs;
 
     /** Linked in advance, because linking it in a failover would discard the compiled code of its callers. */
@@ -51,6 +54,11 @@ final class EarlyRemovals {
         }
     }
 
+    /** The end of a day waits for no client, because positions expire only after their orders have ended. */
+    void onDayClosed() {
+        firstKeyOfDay = orders.getKeyBound();
+    }
+
     void endEntry(long nowNs) {
         if (!deadlinesByOrderKey.isEmpty()) {
             entryTimeNs = nowNs;
@@ -69,16 +77,18 @@ final class EarlyRemovals {
                 output,
                 deadlinesByOrderKey.entrySet(),
                 entry -> Snapshots.writeLongs(output, entry.getKey(), entry.getValue()));
+        output.writeLong(firstKeyOfDay);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> deadlinesByOrderKey.put(input.readLong(), input.readLong()));
+        firstKeyOfDay = input.readLong();
     }
 
     private boolean tryEndOrder(Map.Entry<Long, Long> deadline) {
         long orderKey = deadline.getKey();
         Order order = orders.getByKey(orderKey);
-        if (!order.isBeingCancelled() && entryTimeNs < deadline.getValue()) {
+        if (!order.isBeingCancelled() && orderKey >= firstKeyOfDay && entryTimeNs < deadline.getValue()) {
             return false;
         }
         lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);

@@ -77,6 +77,7 @@ final class EventWriter {
                 .effect(request.isOpening ? Effect.OPEN : Effect.CLOSE)
                 .timeInForce(request.isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY);
         putValues(request.quantity, request.price, 0, request.freezePrice);
+        event.tradeId(reason == Reason.DUPLICATE_ORDER_ID ? account.getHighestOrderId() : 0);
         emitEvent(account, EventType.REJECTED, request.requestId, reason);
     }
 

@@ -42,6 +42,7 @@ import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
+import io.tidemark.protocol.wire.LeaseSuspensionDecoder;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
@@ -508,6 +509,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         shedder.writeSnapshot(output);
         relayedCancels.writeSnapshot(output);
         oversizedOrders.writeSnapshot(output);
+        accounts.writePreviousDayOrderIds(output);
     }
 
     @Override
@@ -543,6 +545,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         shedder.readSnapshot(input);
         relayedCancels.readSnapshot(input);
         oversizedOrders.readSnapshot(input);
+        accounts.readPreviousDayOrderIds(input);
     }
 
     private boolean cancelsOnDisconnect(long clientId) {
@@ -604,6 +607,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 LeaseGrantDecoder grant = wrapDecoder(new LeaseGrantDecoder(), buffer, offset);
                 leases.onGrant(layout.getIndexInRole(sourceGroup), grant.requestTimeNs());
                 holder.recordLedgerRoundTrip(grant.requestTimeNs());
+                parkedRequests.retryLeaseWaits();
+            }
+            case LeaseSuspensionDecoder.TEMPLATE_ID -> {
+                leases.onSuspension(
+                        layout.getIndexInRole(sourceGroup), wrapDecoder(new LeaseSuspensionDecoder(), buffer, offset));
                 parkedRequests.retryLeaseWaits();
             }
             case RetractOrdersDecoder.TEMPLATE_ID -> {
@@ -754,6 +762,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         Reason reason = leases.areAllHeld() ? Reason.EXPIRED : Reason.CREDIT_UNAVAILABLE;
         parkedRequests.rejectMatchingRequests((account, request) -> true, reason);
         fixAcceptor.onDayClosed();
+        earlyRemovals.onDayClosed();
+        accounts.getAccounts().forEach(AccountState::allowOrderIdRestart);
         expiredPositions.removePositions();
         reserves.getExits().onDayClosed(accounts, credit::isInMarginCall);
         DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());

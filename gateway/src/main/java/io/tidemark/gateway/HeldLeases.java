@@ -7,12 +7,14 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LeaseRequestEncoder;
+import io.tidemark.protocol.wire.LeaseSuspensionDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
@@ -45,6 +47,9 @@ final class HeldLeases {
     // Of the latest grant: when it was requested, and when it arrived.
     private final long[] grantRequestNs;
     private final long[] grantArrivalNs;
+
+    /** The members whose shards have suspended the lease for them. */
+    private final BitSet suspendedMembers = new BitSet();
 
     /** Answers to requests up to this log time are ignored. */
     private long dropTimeNs = -1;
@@ -91,7 +96,9 @@ final class HeldLeases {
 
     /** Returns whether the leases of the account's member and group are held. */
     boolean areHeld(AccountState account) {
-        return isHeld(account.member.shard) && (!account.hasGroup() || isHeld(account.groupShard));
+        return isHeld(account.member.shard)
+                && !suspendedMembers.get(account.member.index)
+                && (!account.hasGroup() || isHeld(account.groupShard));
     }
 
     /** Returns whether the account's missing leases can still arrive before {@code deadlineNs}. */
@@ -135,6 +142,15 @@ final class HeldLeases {
 
     void onPeerProbe(int sourceGroup, DirectBuffer buffer, int offset) {
         uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
+    }
+
+    void onSuspension(int shard, LeaseSuspensionDecoder suspension) {
+        byte[] bits = new byte[suspension.membersLength()];
+        suspension.getMembers(bits, 0, bits.length);
+        for (int member : suspendedMembers.stream().toArray()) {
+            suspendedMembers.set(member, layout.getOwnerShard(member) != shard);
+        }
+        suspendedMembers.or(BitSet.valueOf(bits));
     }
 
     /** The lease counts from the request, so a delayed grant never extends it. */
@@ -197,6 +213,7 @@ final class HeldLeases {
         uptime.writeSnapshot(output);
         Snapshots.writeLongs(output, grantRequestNs);
         Snapshots.writeLongs(output, grantArrivalNs);
+        Snapshots.writeBits(output, suspendedMembers);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -210,6 +227,7 @@ final class HeldLeases {
         uptime.readSnapshot(input);
         Snapshots.readLongs(input, grantRequestNs);
         Snapshots.readLongs(input, grantArrivalNs);
+        Snapshots.readBits(input, suspendedMembers);
     }
 
     private void dropAll() {

@@ -105,6 +105,8 @@ final class GrantedLeases {
     private final Shard shard;
     private final GatewayState[] gateways;
     private final Connectivity connectivity;
+    private final GatewayLiveness liveness;
+    private final LedgerListener listener;
     private final Uptime uptime = new Uptime();
     private final LeaseGrantEncoder grantEncoder = new LeaseGrantEncoder();
 
@@ -113,7 +115,9 @@ final class GrantedLeases {
 
     private long lastEntryTimeNs;
 
-    GrantedLeases(Shard shard) {
+    GrantedLeases(Shard shard, LedgerListener listener) {
+        this.listener = listener;
+        liveness = new GatewayLiveness(shard);
         this.shard = shard;
         connectivity = new Connectivity(shard);
         gateways = new GatewayState[shard.layout.gatewayCount()];
@@ -151,7 +155,11 @@ final class GrantedLeases {
         uptime.respondToProbe(sourceGroup, buffer, offset, countConnectedGateways(), shard.writer);
     }
 
-    void onPeerReport(PeerReportDecoder report) {
+    void onPeerReport(int sourceGroup, PeerReportDecoder report) {
+        if (sourceGroup < gateways.length) {
+            liveness.onReport(sourceGroup);
+            postponeFence(gateways[sourceGroup], SILENCE_TIMEOUT_NS);
+        }
         if (report.ranDuringOutage() == Flag.TRUE) {
             for (GatewayState gateway : gateways) {
                 gateway.fenceTimeNs = Math.min(gateway.fenceTimeNs, runningTimeNs + SILENCE_TIMEOUT_NS);
@@ -171,7 +179,7 @@ final class GrantedLeases {
         }
         if (request.epoch() - 1 > gateway.fencedEpoch) {
             // The shard that ended the earlier epoch may be unable to reach any engine, and then no barrier would come.
-            fenceEpoch(gateway, request.epoch() - 1);
+            fenceEpoch(gateway, request.epoch() - 1, /* isTimeout= */ false);
         }
         gateway.requestTimeNs = request.requestTimeNs();
     }
@@ -181,7 +189,7 @@ final class GrantedLeases {
         gateway.barrierEpochs[engine] = Math.max(gateway.barrierEpochs[engine], barrier.epoch());
         if (barrier.epoch() > gateway.fencedEpoch) {
             // The shard that started this fence may be unable to reach the other engines.
-            fenceEpoch(gateway, barrier.epoch());
+            fenceEpoch(gateway, barrier.epoch(), /* isTimeout= */ false);
         }
     }
 
@@ -194,6 +202,7 @@ final class GrantedLeases {
             if (!isActive(gateway)) {
                 gateway.fenceTimeNs = runningTimeNs + SILENCE_TIMEOUT_NS;
             }
+            checkLiveness(gateway);
         }
         boolean isFenceNear = isFenceNear();
         if (isFenceNear && connectivity.isCutOff(countConnectedGateways())) {
@@ -203,7 +212,7 @@ final class GrantedLeases {
         }
         for (GatewayState gateway : gateways) {
             if (runningTimeNs >= gateway.fenceTimeNs) {
-                fenceEpoch(gateway, gateway.getLiveEpoch());
+                fenceEpoch(gateway, gateway.getLiveEpoch(), /* isTimeout= */ true);
                 shard.getCounter(LedgerCounter.FENCES_TOTAL).increment();
             }
             if (shard.getNowNs() >= gateway.getReclaimTimeNs()) {
@@ -273,6 +282,7 @@ final class GrantedLeases {
             output.writeLong(gateway.fenceTimeNs);
             output.writeInt(gateway.restartCount);
         }
+        liveness.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -290,12 +300,26 @@ final class GrantedLeases {
             gateway.fenceTimeNs = input.readLong();
             gateway.restartCount = input.readInt();
         }
+        liveness.readSnapshot(input);
     }
 
     /** Returns whether the live epoch may have credit or orders. A closing order needs no credit. */
     private boolean isActive(GatewayState gateway) {
         return gateway.requestedEpoch > gateway.fencedEpoch
                 || shard.lender.hasLent(gateway.index, gateway.getLiveEpoch());
+    }
+
+    /** Earlier progress does not count, because the log may record an acknowledgement seconds after it has arrived. */
+    private void checkLiveness(GatewayState gateway) {
+        boolean hasProgress = liveness.pollProgress(gateway.index);
+        if (computeTimeToProbeNs(gateway) > 0) {
+            return;
+        }
+        if (hasProgress) {
+            postponeFence(gateway, SILENCE_TIMEOUT_NS);
+        } else {
+            liveness.sendProbe(gateway.index);
+        }
     }
 
     private boolean isFenceNear() {
@@ -346,7 +370,8 @@ final class GrantedLeases {
         gateway.requestTimeNs = NO_REQUEST;
     }
 
-    private void fenceEpoch(GatewayState gateway, int epoch) {
+    private void fenceEpoch(GatewayState gateway, int epoch, boolean isTimeout) {
+        listener.onFence(gateway.index, epoch, isTimeout, shard.getWallTimeUs());
         FenceEncoder fence =
                 shard.writer.begin(new FenceEncoder()).gateway(gateway.index).epoch(epoch);
         for (int engine = 0; engine < shard.layout.engineCount(); engine++) {

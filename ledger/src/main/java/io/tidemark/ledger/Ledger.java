@@ -108,6 +108,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Members members;
     private final Corrector corrector;
     private final GrantedLeases leases;
+    private final LateMembers lateMembers;
     private final GrantedStepPermits stepPermits;
     private final FeedMonitor feedMonitor;
     private final FundsMonitor monitor;
@@ -137,7 +138,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         marks = new Marks(shard, exchange);
         members = new Members(shard, marks, exchange);
         corrector = new Corrector(shard, marks, members);
-        leases = new GrantedLeases(shard);
+        leases = new GrantedLeases(shard, listener);
+        lateMembers = new LateMembers(shard, marks, members);
         stepPermits = new GrantedStepPermits(shard);
         feedMonitor = new FeedMonitor(shard);
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
@@ -332,7 +334,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
-                leases.onPeerReport(Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));
+                leases.onPeerReport(sourceGroup, Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));
             case DayClosedDecoder.TEMPLATE_ID ->
                 settlement.onDayClosed(Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset));
             case ExpiredLotsDecoder.TEMPLATE_ID ->
@@ -381,6 +383,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         receiver.completeChanges();
         authority.advanceRollouts();
         monitor.endEntry();
+        lateMembers.endEntry();
     }
 
     private void onRevalued(LedgerMember member) {
@@ -404,6 +407,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         timerNs = Math.min(timerNs, feeds.getGatewayPositions().getNextDeadlineNs());
         timerNs = Math.min(timerNs, deferrals.getNextDeadlineNs());
         timerNs = Math.min(timerNs, receiver.getExceededLimits().getNextDeadlineNs());
+        timerNs = Math.min(timerNs, lateMembers.getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 
@@ -431,6 +435,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         deficits.writeSnapshot(output);
         commandedMarks.writeSnapshot(output);
         receiver.getExceededLimits().writeSnapshot(output);
+        lateMembers.writeSnapshot(output);
     }
 
     @Override
@@ -457,6 +462,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         deficits.readSnapshot(input);
         commandedMarks.readSnapshot(input);
         receiver.getExceededLimits().readSnapshot(input);
+        lateMembers.readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {

@@ -73,6 +73,11 @@ class LostGatewayTest {
 
         assertThat(cluster.getGateway(LOST_GATEWAY).getEpoch()).isOne();
         assertThat(exchange.getStatus(exchange.placeBuyOrder("S0", 10, "60"))).isEqualTo("accepted");
+        assertThat(exchange.fences)
+                .as("reports of the two shards")
+                .containsExactly(
+                        new TestExchange.Fence(LOST_GATEWAY, 0, /* isTimeout= */ true),
+                        new TestExchange.Fence(LOST_GATEWAY, 0, /* isTimeout= */ false));
     }
 
     @Test

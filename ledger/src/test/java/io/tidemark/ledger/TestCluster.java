@@ -50,6 +50,7 @@ final class TestCluster {
         final Queue<byte[]> messages = new ArrayDeque<>();
         boolean isCut;
         long sentCount;
+        long acknowledgedCount;
 
         /** Of a cut channel between two engines, when the target's leader next reports the loss of the source. */
         long nextLossNs = Long.MAX_VALUE;
@@ -289,6 +290,7 @@ final class TestCluster {
                     }
                     channel.messages.clear();
                     Channel acknowledged = channels[target][source];
+                    acknowledged.acknowledgedCount = acknowledged.sentCount - acknowledged.messages.size();
                     if (acknowledged.messages.isEmpty()) {
                         if (!acknowledged.isResponsive(nowNs)) {
                             // Responsiveness is replicated state, so the acknowledgement that restores it is part of an
@@ -354,7 +356,7 @@ final class TestCluster {
 
         @Override
         public long getAcknowledgedPosition(int group) {
-            return getSentPosition(group) - channels[source][group].messages.size();
+            return channels[source][group].acknowledgedCount;
         }
 
         @Override

@@ -57,7 +57,10 @@ final class TestExchange {
 
     record TransferOutcome(int member, long transferId, TransferType type, long amount, Reason reason) {}
 
+    record Fence(int gateway, int epoch, boolean isTimeout) {}
+
     final TestCluster cluster;
+    final List<Fence> fences = new ArrayList<>();
     final List<Event> events = new ArrayList<>();
     final List<TransferOutcome> transferOutcomes = new ArrayList<>();
     private final Map<Integer, Long> requestCountsByGroup = new HashMap<>();
@@ -74,7 +77,17 @@ final class TestExchange {
                 exchange,
                 new GroupLayout(data.getGatewayCount(), data.getEngineCount(), shardCount),
                 this::onAccountEvent,
-                this::onTransferResult);
+                new LedgerListener() {
+                    @Override
+                    public void onTransferResult(DirectBuffer buffer, int offset, int length) {
+                        TestExchange.this.onTransferResult(buffer, offset, length);
+                    }
+
+                    @Override
+                    public void onFence(int gateway, int epoch, boolean isTimeout, long wallTimeUs) {
+                        fences.add(new Fence(gateway, epoch, isTimeout));
+                    }
+                });
     }
 
     /**

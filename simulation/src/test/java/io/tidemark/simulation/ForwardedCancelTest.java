@@ -3,6 +3,8 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -11,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cancel reaches the engine while the gateway commits it. */
 class ForwardedCancelTest extends ScriptedTest {
@@ -45,6 +49,30 @@ class ForwardedCancelTest extends ScriptedTest {
 
         assertThat(describeEvents(order)).containsExactly("accepted 2", "cancelled 2 cancel_requested");
         assertWithdrawable("1000");
+    }
+
+    /** B591. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostCancelDelaysNoExpiryOfAPosition(boolean isRemovalDelayed) {
+        assertSucceeds(createSell(COUNTERPARTY, 4, "100"), createBuy(0, 4, "100"));
+        SimulatedRequest.NewOrder order = createBuy(0, 2, "90");
+        assertSucceeds(order);
+        exchange.enableSnapshotChecks();
+        if (isRemovalDelayed) {
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+        }
+        submitBatch(cutLeaderFromFollowers(), createBatch(OTHER_CLIENT_ID, createCancel(order)));
+        runForMs(1_000);
+
+        var expiry = new Command.Expiry("C0", Prices.parse("100"));
+        assertResponse(createCommand(new Command.Settle(null, List.of(), null, null, List.of(expiry))), Reason.NONE);
+        exchange.getCluster().healFaults();
+        runForMs(1_000);
+
+        assertThat(describeEvents(order)).containsExactly("accepted 2", "cancelled 2 cancel_requested");
+        assertThat(exchange.getGateway(0).getView().copyPositions().getEntryCount(0))
+                .isZero();
     }
 
     @Test

@@ -7,13 +7,13 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.simulated.SimulatedNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Requests that meet a denial, a setting or an unconfirmed replace which no longer holds. */
 class OutdatedStateTest extends ScriptedTest {
@@ -36,18 +36,21 @@ class OutdatedStateTest extends ScriptedTest {
         assertSucceeds(createBuy(1, 10, "100"));
         long requestCount = exchange.getGateway(0).getHolder().getRequestCount();
 
+        exchange.enableSnapshotChecks();
+        List<Call> orders = new ArrayList<>();
         for (int attempt = 0; attempt < 500; attempt++) {
-            assertResponse(createBuy(0, 5, "100"), Reason.INSUFFICIENT_FUNDS);
+            orders.add(exchange.sendRequest(createBuy(0, 5, "100")));
+            runForMs(2);
         }
+        runForMs(70);
+
+        assertThat(orders).allMatch(order -> order.isAnswered() && order.getReason() == Reason.INSUFFICIENT_FUNDS);
 
         assertThat(exchange.getGateway(0).getHolder().getRequestCount() - requestCount)
                 .isLessThan(80);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B35: beyond the rate limit of repeated requests, a gateway rejects by an outdated denial",
-            withExceptions = AssertionError.class)
     void orderThatFitsAfterAFloodAndACancelAtAnotherGatewayIsAccepted() {
         for (int round = 0; round < 5; round++) {
             var resting = createBuy(1, 10, "100");

@@ -2,7 +2,7 @@ package io.tidemark.verifier;
 
 import java.util.Arrays;
 
-/** The ids of one account's accepted orders. They must increase in the order sent, which need not be the order accepted. */
+/** The ids of one account's accepted orders since its ids last started. They must increase in the order sent, which need not be the order accepted. */
 final class AcceptedIds {
     private long[] ids = {0};
     private long[] sentTimesUs = {Long.MIN_VALUE};

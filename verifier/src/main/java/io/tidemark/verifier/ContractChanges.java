@@ -62,6 +62,12 @@ final class ContractChanges {
         return expiry == null ? OptionalLong.empty() : OptionalLong.of(getSentUs(expiry));
     }
 
+    /** Returns whether a gateway can have started a trading day between {@code startUs} and {@code endUs}. */
+    boolean mayHaveSettled(long startUs, long endUs) {
+        return pricedContractsBySettlement.keySet().stream()
+                .anyMatch(settlement -> settlement.sentUs() <= endUs && startUs <= settlement.completedUs());
+    }
+
     /** Returns the least price at which a market order can have frozen. */
     BigDecimal getMinMarketOrderPrice(Contract contract) {
         return getLimits(contract)

@@ -18,7 +18,8 @@ final class OrderCheck {
     private static final class AccountState {
         final Map<Long, AcceptedOrder> liveOrders = new HashMap<>();
         long lastSequence;
-        final AcceptedIds acceptedIds = new AcceptedIds();
+        AcceptedIds acceptedIds = new AcceptedIds();
+        long lastAcceptedSentUs;
     }
 
     private final ExchangeFiles exchange;
@@ -185,10 +186,19 @@ final class OrderCheck {
 
     private void acceptOrder(AccountState account, CsvRow event, CsvRow request) {
         long orderId = event.getLong("order_id");
+        long sentUs = request.getLong("time_us");
+        boolean isIdValid = account.acceptedIds.addId(orderId, sentUs);
+        if (!isIdValid
+                && account.liveOrders.isEmpty()
+                && changes.mayHaveSettled(account.lastAcceptedSentUs, event.getLong("time_us"))) {
+            account.acceptedIds = new AcceptedIds();
+            isIdValid = account.acceptedIds.addId(orderId, sentUs);
+        }
+        account.lastAcceptedSentUs = sentUs;
         findings.checkRule(
                 Promise.EXACTLY_ONCE,
-                account.acceptedIds.addId(orderId, request.getLong("time_us")),
-                "accepted order ids increase in the order sent",
+                isIdValid,
+                "accepted order ids increase in the order sent, or start again after a settlement",
                 event);
 
         boolean isAsRequested = event.hasText("contract", request.getText("contract"))

@@ -307,6 +307,18 @@ class VerifierTest {
     }
 
     @Test
+    void orderIdMayRepeatOnlyAfterASettlement() throws IOException {
+        script.receiveRow(
+                script.placeOrder("A1", 1, "order_id=7"), "type=cancelled scheduled_us= reason=expired amount=10");
+        script.applyChange("settle,X1,100,50,150");
+        script.advanceTimeMs(1);
+        script.receiveRow(
+                script.placeOrder("A1", 1, "order_id=7"), "type=cancelled scheduled_us= reason=expired amount=10");
+
+        assertPlantedViolation(() -> script.placeOrder("A1", 1, "order_id=7"), Promise.EXACTLY_ONCE);
+    }
+
+    @Test
     void unansweredRequestIsFound() throws IOException {
         assertPlantedViolation(() -> script.sendOrder("A1", 1, ""), Promise.EVERY_REQUEST_ANSWERED);
     }

@@ -193,6 +193,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         }
         if (account.events == null) {
             account.events = new AccountEventChecker(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
+            account.events.ignoreTradingDays();
         }
         TrackedOrder order = account.events.addEvent(AuditedEvent.fromRow(
                 row, ReferenceData.NOT_FOUND, AuditedEvent.getContractId(referenceData, row.contract())));

@@ -107,6 +107,7 @@ final class GatewayChecker extends GroupChecker {
         currentSourceGroup = sourceGroup;
         if (Messages.getTemplateId(buffer, offset) == CloseDayDecoder.TEMPLATE_ID) {
             settledReferenceData = gateway.getReferenceData();
+            streams.values().forEach(AccountEventChecker::forgetClientOrderIds);
         }
         if (Messages.getTemplateId(buffer, offset) == OrderFilledDecoder.TEMPLATE_ID) {
             currentSpentCents =

@@ -25,8 +25,10 @@ public final class AccountEventChecker {
     private final LongArrayList loggedFills = new LongArrayList();
 
     // The absolute values of the accepted ids. A client's are positive, and those of FIX orders negative.
-    private final IdRanges clientOrderIds = new IdRanges();
+    private IdRanges clientOrderIds = new IdRanges();
     private final IdRanges fixOrderIds = new IdRanges();
+
+    private boolean knowsSettlements = true;
 
     /** {@code knowsAllOrders} is false if orders from before {@code firstSequence} may be live and are not restored. */
     public AccountEventChecker(String accountName, long firstSequence, boolean knowsAllOrders) {
@@ -45,6 +47,16 @@ public final class AccountEventChecker {
         order.filledLots = filledLots;
         orders.put(acceptance.orderId(), order);
         return order;
+    }
+
+    /** Lets the id of any ended order of the client repeat. For a history, which shows no settlement, and is compared with the log. */
+    public void ignoreTradingDays() {
+        knowsSettlements = false;
+    }
+
+    /** Follows a settlement, after which the client's ids may start again. */
+    public void forgetClientOrderIds() {
+        clientOrderIds = new IdRanges();
     }
 
     public TrackedOrder getOrder(long orderId) {
@@ -115,7 +127,9 @@ public final class AccountEventChecker {
 
     private TrackedOrder acceptOrder(AuditedEvent event) {
         IdRanges ids = event.orderId() < 0 ? fixOrderIds : clientOrderIds;
-        if (event.orderId() == 0 || !ids.addId(Math.abs(event.orderId()))) {
+        if (event.orderId() == 0
+                || orders.containsKey(event.orderId())
+                || (!ids.addId(Math.abs(event.orderId())) && (knowsSettlements || event.orderId() < 0))) {
             throw createViolation(AuditedPromise.EXACTLY_ONCE, event, "reuses an id");
         }
 

@@ -49,6 +49,17 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsTheReuseOfALiveOrdersIdButNotOfAnEndedOnes() {
+        script.acceptOrder("A", 1, 1)
+                .add(HistoryType.CANCELLED, "A", 1, 1, Reason.EXPIRED)
+                .acceptOrder("A", 1, 1)
+                .acceptOrder("A", 1, 1);
+
+        assertViolation(
+                AuditedPromise.EXACTLY_ONCE, "event 4 of account A (accepted, order 1) reuses an id", this::checkRows);
+    }
+
+    @Test
     void detectsAMissingEvent() {
         script.acceptOrder("A", 1, 1)
                 .acceptOrder("A", 2, 1)

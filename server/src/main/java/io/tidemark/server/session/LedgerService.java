@@ -1,7 +1,9 @@
 package io.tidemark.server.session;
 
 import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.LedgerListener;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
@@ -16,6 +18,8 @@ import io.tidemark.server.archive.ArchiveConfig;
 import io.tidemark.server.archive.ArchiveReader;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.config.Setting;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +28,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A ledger shard, whose sessions carry operators' deposits and withdrawals. */
 final class LedgerService extends RoleService {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LedgerService.class);
+
     private static final int MAX_PENDING_TRANSFERS_PER_SESSION = 4_096;
 
     /** All four fields, because the ledger answers a reused {@code transferId} with different content separately. */
@@ -48,7 +56,17 @@ final class LedgerService extends RoleService {
                 context.opening(),
                 context.policy(),
                 outbox,
-                this::onTransferResult));
+                new LedgerListener() {
+                    @Override
+                    public void onTransferResult(DirectBuffer buffer, int offset, int length) {
+                        deliverTransferResult(buffer, offset, length);
+                    }
+
+                    @Override
+                    public void onFence(int gateway, int epoch, boolean isTimeout, long wallTimeUs) {
+                        logFence(context, gateway, epoch, isTimeout, wallTimeUs);
+                    }
+                }));
         archiver = new Archiver(
                 context.replicaConfig().node(),
                 ArchiveConfig.create(
@@ -104,7 +122,21 @@ final class LedgerService extends RoleService {
         return session;
     }
 
-    private void onTransferResult(DirectBuffer buffer, int offset, int length) {
+    /** Names the entry's time, because a replica logs the fence again when it replays its log. */
+    private static void logFence(ServiceContext context, int gateway, int epoch, boolean isTimeout, long wallTimeUs) {
+        GroupLayout layout = context.layout();
+        LOGGER.warn(
+                "{} fenced epoch {} of {} at {}, which cancels its orders: {}",
+                layout.getGroupName(layout.getShardGroup(context.getIndexInRole())),
+                epoch,
+                layout.getGroupName(gateway),
+                Instant.EPOCH.plus(wallTimeUs, ChronoUnit.MICROS),
+                isTimeout
+                        ? "the gateway has neither renewed its lease nor acknowledged a message within the timeout"
+                        : "another shard started the fence");
+    }
+
+    private void deliverTransferResult(DirectBuffer buffer, int offset, int length) {
         Messages.wrapDecoder(result, buffer, offset);
         var key = new TransferKey(result.member(), result.transferId(), result.transferType(), result.amount());
         for (TransferSession session : sessions) {

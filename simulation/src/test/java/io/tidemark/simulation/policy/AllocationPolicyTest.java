@@ -199,7 +199,7 @@ class AllocationPolicyTest {
     }
 
     @Test
-    void roomyLimitsStayLocalAndAnUnfundedFloodAddsOneRequestPerGateway() {
+    void roomyLimitsStayLocalAndAnUnfundedFloodAddsFewRequests() {
         PolicyTrial ordinary = runTrial(createOptions(Scenario.ORDINARY).limitRoomOrders(16), COMMIT_TIME);
         PolicyTrial flood = runTrial(createOptions(Scenario.UNFUNDED_FLOOD).limitRoomOrders(16), COMMIT_TIME);
 
@@ -209,9 +209,11 @@ class AllocationPolicyTest {
         assertThat(events)
                 .filteredOn(event -> event.reason() == Reason.INSUFFICIENT_FUNDS)
                 .hasSizeGreaterThan(9_000);
-        assertThat(flood.countFundsRequests("UNFUNDED")).isBetween(1L, 3L * GATEWAY_COUNT - 1);
+        // Each gateway sends a burst of 20 requests, and 20 in each of the two seconds.
+        long floodRequestCount = flood.countFundsRequests("UNFUNDED");
+        assertThat(floodRequestCount).isBetween(1L, 63L * GATEWAY_COUNT);
         // The flood also shifts the entry boundaries, which changes the other members' count by a few requests.
-        assertThat(flood.getCounts().requestCount() - ordinary.getCounts().requestCount())
+        assertThat(flood.getCounts().requestCount() - ordinary.getCounts().requestCount() - floodRequestCount)
                 .isLessThan(3L * GATEWAY_COUNT);
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.frozen.v040.engine;
 import static io.tidemark.upgrade.PrivateFields.getField;
 
 import io.tidemark.frozen.v040.escrow.Holder;
+import io.tidemark.frozen.v040.escrow.HolderSection;
 import io.tidemark.frozen.v040.escrow.StepPacer;
 import io.tidemark.frozen.v040.escrow.Uptime;
 import io.tidemark.frozen.v040.margin.settings.EarlyMessages;
@@ -25,7 +26,7 @@ public final class EngineImporter {
         getField(engine, "settings", ExchangeSettings.class).writeSnapshot(output);
         getField(engine, "dayCloser", DayCloser.class).writeSnapshot(output);
         getField(engine, "requests", MarkRequests.class).writeSnapshot(output);
-        getField(engine, "holder", Holder.class).writeSnapshot(output);
+        HolderSection.writeSnapshot(getField(engine, "holder", Holder.class), output);
         getField(engine, "marks", MarkPublisher.class).writeSnapshot(output);
         getField(engine, "earlyMarks", EarlyMessages.class).writeSnapshot(output);
         getField(engine, "reporter", Reporter.class).writeSnapshot(output);

@@ -3,6 +3,7 @@ package io.tidemark.frozen.v040.gateway;
 import static io.tidemark.upgrade.PrivateFields.getField;
 
 import io.tidemark.frozen.v040.escrow.Holder;
+import io.tidemark.frozen.v040.escrow.HolderSection;
 import io.tidemark.frozen.v040.gateway.fix.FixAcceptor;
 import io.tidemark.frozen.v040.margin.settings.ExchangeSettings;
 import io.tidemark.frozen.v040.protocol.RequestDeduplicator;
@@ -18,13 +19,14 @@ public final class GatewayImporter {
     public static void writeSnapshot(Gateway gateway, DataOutput output) throws IOException {
         output.writeByte(Snapshots.STATE_VERSION);
         getField(gateway, "settings", ExchangeSettings.class).writeSnapshot(output);
-        getField(gateway, "holder", Holder.class).writeSnapshot(output);
+        HolderSection.writeSnapshot(getField(gateway, "holder", Holder.class), output);
         getField(gateway, "deduplicator", RequestDeduplicator.class).writeSnapshot(output);
         getField(gateway, "dispatcher", RequestDispatcher.class)
                 .getRetractedOrders()
                 .writeSnapshot(output);
         getField(gateway, "counters", GatewayCounters.class).writeSnapshot(output);
         getField(gateway, "leases", HeldLeases.class).writeSnapshot(output);
+        output.writeInt(/* suspendedMembers */ 0);
         getField(gateway, "markProbes", MarkProbes.class).writeSnapshot(output);
         getField(gateway, "credit", CreditCheck.class).writeSnapshot(output);
         getField(gateway, "contracts", Contracts.class).writeSnapshot(output);
@@ -45,9 +47,11 @@ public final class GatewayImporter {
         getField(gateway, "massCancelConfirmations", MassCancelConfirmations.class)
                 .writeSnapshot(output);
         getField(gateway, "earlyRemovals", EarlyRemovals.class).writeSnapshot(output);
+        output.writeLong(/* firstKeyOfDay */ 0);
         getField(gateway, "expiredPositions", PositionExpiries.class).writeSnapshot(output);
         getField(gateway, "shedder", LoadShedder.class).writeSnapshot(output);
         OrderSections.writeRelayedCancels(gateway, output);
         OrderSections.writeOversizedOrders(output);
+        output.writeInt(/* restartableAccountCount */ 0);
     }
 }

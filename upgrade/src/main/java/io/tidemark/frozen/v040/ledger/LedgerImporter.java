@@ -22,6 +22,7 @@ public final class LedgerImporter {
         getField(ledger, "members", Members.class).writeSnapshot(output, writtenVersions);
         getField(ledger, "corrector", Corrector.class).writeSnapshot(output, writtenVersions);
         getField(ledger, "leases", GrantedLeases.class).writeSnapshot(output);
+        LeaseSections.writeGatewayLiveness(ledger, output);
         getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
         getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
         getField(ledger, "feeds", EngineFeeds.class).writeSnapshot(output);
@@ -39,5 +40,6 @@ public final class LedgerImporter {
         // ExceededLimits: no request and no limit. An upgrade cancels no order.
         output.writeLong(0);
         output.writeInt(0);
+        LeaseSections.writeLateMembers(output);
     }
 }
