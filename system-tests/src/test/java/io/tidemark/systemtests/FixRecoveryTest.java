@@ -18,7 +18,7 @@ import quickfix.field.MsgType;
 
 /** Interrupts the sessions of QuickFIX C++ and QuickFIX/J. Each test has a member and a contract of its own. */
 class FixRecoveryTest {
-    private static final List<String> NAMES = List.of("REFUSED", "RESET", "DAILY", "PAUSED", "SELLER");
+    private static final List<String> NAMES = List.of("REFUSED", "RESET", "DAILY", "PAUSED", "COUNTING", "SELLER");
 
     private static TestCluster cluster;
     private static Path program;
@@ -64,6 +64,25 @@ class FixRecoveryTest {
         }
     }
 
+    /** QuickFIX C++ counts the Logout of its refused Logon in place of the fill. */
+    @Test
+    void logoutForARefusedLogonLosesNoFill() throws Exception {
+        var session = new CppFixClient.Session(program, cluster, "COUNTING", storeDirectory);
+        try (CppFixClient client = session.startClient("").awaitLogon()) {
+            enterOrder(client, "COUNTING");
+            client.logOut();
+        }
+        sellLots("COUNTING", 1);
+        long fillSeqNum = session.readExpectedSeqNum();
+        try (CppFixClient ignored = session.startClient("8013=invalid")) {
+            TestCluster.waitUntil("QuickFIX has counted the Logout", () -> session.readExpectedSeqNum() > fillSeqNum);
+        }
+
+        try (CppFixClient client = session.startClient("")) {
+            client.expectMessage("150=F|14=1");
+        }
+    }
+
     @Test
     void resetSendsTheUndeliveredFillsAndNoOthers() throws Exception {
         try (CppFixClient client = new CppFixClient.Session(program, cluster, "RESET", storeDirectory.resolve("first"))
@@ -99,9 +118,11 @@ class FixRecoveryTest {
                         + ",100,50,150\n");
         cluster.runCommand("desk", "settle", "1", "--prices", prices.toString()).assertSuccess();
         Path nextStore = Files.createDirectory(storeDirectory.resolve("next"));
-        Files.writeString(nextStore.resolve("FIX.4.4-CPP-TIDEMARK.seqnums"), "0000000003 : 0000000001");
+        Files.writeString(nextStore.resolve("FIX.4.4-CPP-TIDEMARK.seqnums"), "0000000003 : 0000000002");
 
-        try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", nextStore).startClient("")) {
+        // The engine has counted one refusal. The next makes it reset, and then send 141=Y.
+        try (CppFixClient client = new CppFixClient.Session(program, cluster, "DAILY", nextStore)
+                .startClient("", FixClient.listAddresses(cluster, 0), "ResetOnLogout=Y")) {
             client.expectMessage("34=2|150=F|14=2");
             client.expectMessage("150=C");
             enterOrder(client, "DAILY");
@@ -118,14 +139,14 @@ class FixRecoveryTest {
         }
     }
 
-    /** QuickFIX/J connects through the documented load balancer, and QuickFIX C++ to the replicas themselves. */
+    /** Both engines connect through the documented load balancer. */
     @Test
     void ordersWithCancelOnDisconnectSurviveAPausedLeader() throws Exception {
         var session = new CppFixClient.Session(program, cluster, "PAUSED", storeDirectory);
         var leader = cluster.awaitLeader("gateway-0");
         try (var balancer = new FixLoadBalancer(cluster, storeDirectory);
-                CppFixClient cpp =
-                        session.startClient(FixClient.CANCEL_ON_DISCONNECT).awaitLogon();
+                CppFixClient cpp = session.startClient(FixClient.CANCEL_ON_DISCONNECT, balancer.listAddresses(), "")
+                        .awaitLogon();
                 FixClient java = FixClient.logOn(
                         cluster, balancer.listAddresses(), "PAUSED", "JAVA", FixClient.CANCEL_ON_DISCONNECT)) {
             enterOrder(cpp, "PAUSED");

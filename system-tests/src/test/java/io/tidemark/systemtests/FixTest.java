@@ -103,6 +103,15 @@ class FixTest {
     }
 
     @Test
+    void stockDictionaryAcceptsTheRoutingFieldsOfAReport() throws Exception {
+        try (FixClient client = FixClient.logOn(cluster, 0, "BETA", "BROKER")) {
+            client.sendMessage(MsgType.ORDER_SINGLE, "115=FUND1|50=ANN|11=a|1=BETA1|55=BETAH7|54=1|40=2|38=1|44=60");
+
+            client.expectMessage("150=0|128=FUND1|57=ANN");
+        }
+    }
+
+    @Test
     void droppedConnectionCancelsOrdersAndTheReportsArriveByResend() throws Exception {
         try (FixClient dropCopy = FixClient.logOn(cluster, 0, "GAMMA", "WATCHER", FixClient.DROP_COPY);
                 FixClient client = FixClient.logOn(cluster, 0, "GAMMA", "DROPPED", FixClient.CANCEL_ON_DISCONNECT)) {

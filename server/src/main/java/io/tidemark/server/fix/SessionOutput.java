@@ -118,7 +118,7 @@ final class SessionOutput {
         if (skipsUnannouncedEviction(Math.max(seqNum, minResentSeqNum), gapEndSeqNum)) {
             hasUnannouncedLoss = true;
         } else if (gapEndSeqNum > seqNum) {
-            beginDuplicate(FIX44MsgTypes.SequenceReset, seqNum, wallTimeMs, wallTimeMs);
+            framer.beginDuplicateHeader(FIX44MsgTypes.SequenceReset, seqNum, wallTimeMs, wallTimeMs);
             framer.writeMessage(
                     gapFill.begin()
                             .addChar(FIX44Tags.GapFillFlag, 'Y')
@@ -128,7 +128,7 @@ final class SessionOutput {
             resendSeqNum = gapEndSeqNum;
         } else {
             store.readNext(resendSeqNum++, message);
-            beginDuplicate(message.getType(), seqNum, message.getSendingTimeMs(), wallTimeMs);
+            framer.beginDuplicateHeader(message.getType(), seqNum, message.getSendingTimeMs(), wallTimeMs);
             framer.writeMessage(message.getBody(), output);
         }
     }
@@ -149,12 +149,5 @@ final class SessionOutput {
             seqNum = store.readNext(seqNum + 1, message);
         }
         return Math.min(seqNum, resendEndSeqNum);
-    }
-
-    /** A client rejects a duplicate that seems older than its original, as it would if this leader's clock lags. */
-    private void beginDuplicate(char type, long seqNum, long originalTimeMs, long wallTimeMs) {
-        framer.beginHeader(type, seqNum, Math.max(originalTimeMs, wallTimeMs))
-                .addChar(FIX44Tags.PossDupFlag, 'Y')
-                .addTimestamp(FIX44Tags.OrigSendingTime, originalTimeMs);
     }
 }
