@@ -80,7 +80,7 @@ final class TestExchange {
                 new LedgerListener() {
                     @Override
                     public void onTransferResult(DirectBuffer buffer, int offset, int length) {
-                        TestExchange.this.onTransferResult(buffer, offset, length);
+                        recordTransferOutcome(buffer, offset);
                     }
 
                     @Override
@@ -249,7 +249,7 @@ final class TestExchange {
                 event.reason()));
     }
 
-    private void onTransferResult(DirectBuffer buffer, int offset, int length) {
+    private void recordTransferOutcome(DirectBuffer buffer, int offset) {
         TransferResultDecoder result = Messages.wrapDecoder(new TransferResultDecoder(), buffer, offset);
         transferOutcomes.add(new TransferOutcome(
                 result.member(), result.transferId(), result.transferType(), result.amount(), result.reason()));
