@@ -20,6 +20,11 @@ groups:
         expr: max by (group) (increase(tidemark_leader_changes_total[10m])) > 3
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.group }} keeps changing its leader. Check its disks, CPU and network." }
+      - alert: TidemarkClockSkew
+        expr: abs(tidemark_clock_skew_seconds) > 2
+        for: 15s
+        labels: { severity: warning }
+        annotations: { summary: "The clock at {{ $labels.instance }} differs from those of its peers by {{ $value | humanizeDuration }}. Synchronize it." }
       - alert: TidemarkGatewayFenced
         expr: max(tidemark_lost_gateways and tidemark_leader == 1) > 0
         labels: { severity: critical }

@@ -37,7 +37,7 @@
       <choice name="applyDelayed" description="Saving a snapshot, or far behind with applying">1</choice>
     </set>
     <set name="ProbeFlags" encodingType="uint8">
-      <choice name="declinesLeadership" description="An operator has recently moved the leadership away">0</choice>
+      <choice name="declinesLeadership" description="The sender has recently handed over, is busy, or has a skewed clock">0</choice>
       <choice name="commitStalled" description="The sender leads, and has been unable to commit for a second">1</choice>
     </set>
   </types>
@@ -142,6 +142,7 @@
     <field name="flags" id="12" type="ProbeFlags"/>
     <field name="thirdSilenceNs" id="13" type="int64" sinceVersion="3"
            description="The age of the latest probe of the sender that the third replica has echoed"/>
+    <field name="wallTimeUs" id="14" type="int64" sinceVersion="5"/>
   </sbe:message>
 
   <!-- A VoteRequest or VoteResponse fills the rest of the message. The third replica passes it on unchanged. -->

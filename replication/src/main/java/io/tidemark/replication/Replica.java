@@ -203,6 +203,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.isLagging();
     }
 
+    /** See {@link ReplicatedLog#getClockSkewUs}. */
+    public long getClockSkewUs() {
+        return log.getClockSkewUs();
+    }
+
     /** See {@link ReplicatedLog#isHistoryIncomplete}. */
     public boolean isHistoryIncomplete() {
         return log.isHistoryIncomplete();

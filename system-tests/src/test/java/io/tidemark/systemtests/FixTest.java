@@ -1,16 +1,27 @@
 package io.tidemark.systemtests;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.server.config.Topology;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +35,8 @@ import quickfix.field.SecondaryExecID;
 
 /** Each test trades a contract of its own, so that the tests can share one cluster. */
 class FixTest {
+    private static final int TLS_ALERT_TYPE = 21;
+
     private static TestCluster cluster;
 
     @BeforeAll
@@ -111,6 +124,48 @@ class FixTest {
         }
     }
 
+    /** B527. TLS 1.2 leaves the type of a record unencrypted. */
+    @Test
+    void tls12ConnectionEndsWithCloseNotify() throws Exception {
+        var receivedBytes = new ByteArrayOutputStream();
+        try (SSLSocket socket = connectWithTls12(receivedBytes)) {
+            socket.getOutputStream().write("this is not a FIX message, so the gateway closes".getBytes(US_ASCII));
+
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
+
+        ByteBuffer records = ByteBuffer.wrap(receivedBytes.toByteArray());
+        int lastType = 0;
+        while (records.hasRemaining()) {
+            lastType = records.get();
+            records.getShort();
+            int length = records.getShort();
+            records.position(records.position() + length);
+        }
+        assertThat(lastType).isEqualTo(TLS_ALERT_TYPE);
+    }
+
+    @Test
+    void failedTlsHandshakeGetsAnAlert() throws Exception {
+        try (SSLSocket socket = connectWithTls12(new ByteArrayOutputStream())) {
+            // The node's key is not an RSA key.
+            socket.setEnabledCipherSuites(new String[] {"TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256"});
+
+            assertThatThrownBy(socket::startHandshake).hasMessageContaining("fatal alert: handshake_failure");
+        }
+    }
+
+    @Test
+    void tls12RenegotiationEndsTheConnection() throws Exception {
+        try (SSLSocket socket = connectWithTls12(new ByteArrayOutputStream())) {
+            socket.startHandshake();
+
+            socket.startHandshake();
+
+            assertThatThrownBy(socket.getInputStream()::read).isInstanceOf(SSLException.class);
+        }
+    }
+
     @Test
     void droppedConnectionCancelsOrdersAndTheReportsArriveByResend() throws Exception {
         try (FixClient dropCopy = FixClient.logOn(cluster, 0, "GAMMA", "WATCHER", FixClient.DROP_COPY);
@@ -157,5 +212,31 @@ class FixTest {
             client.sendMessage(MsgType.ORDER_CANCEL_REQUEST, "11=cancel|41=resting|55=DELTAH7|54=1|38=1");
             client.expectMessage("150=4|41=resting");
         }
+    }
+
+    /** Copies the encrypted input to {@code receivedBytes}. */
+    private static SSLSocket connectWithTls12(ByteArrayOutputStream receivedBytes) throws Exception {
+        Topology topology = cluster.getDirectory().topology();
+        Endpoint address =
+                topology.getNode(cluster.awaitLeader("gateway-0").node()).fixAddress();
+        var plainSocket = new Socket(address.host(), address.port()) {
+            @Override
+            public InputStream getInputStream() throws IOException {
+                return new FilterInputStream(super.getInputStream()) {
+                    @Override
+                    public int read(byte[] bytes, int offset, int length) throws IOException {
+                        int count = super.read(bytes, offset, length);
+                        receivedBytes.write(bytes, offset, Math.max(0, count));
+                        return count;
+                    }
+                };
+            }
+        };
+        plainSocket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+        var socket = (SSLSocket) topology.createClientTlsContext()
+                .getSocketFactory()
+                .createSocket(plainSocket, address.host(), address.port(), /* autoClose= */ true);
+        socket.setEnabledProtocols(new String[] {"TLSv1.2"});
+        return socket;
     }
 }

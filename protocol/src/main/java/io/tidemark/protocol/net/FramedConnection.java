@@ -8,6 +8,7 @@ import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +57,7 @@ public final class FramedConnection implements FrameSink, AutoCloseable {
     public static FramedConnection accept(
             SocketChannel channel, @Nullable SSLContext tlsContext, Selector selector, Limits limits)
             throws IOException {
-        return new FramedConnection(Transport.accept(channel, tlsContext, selector), limits);
+        return new FramedConnection(Transport.accept(channel, tlsContext, List.of(Tls.PROTOCOL), selector), limits);
     }
 
     /** Sets the attachment of the selection key. */

@@ -18,6 +18,9 @@ import javax.net.ssl.TrustManagerFactory;
 public final class Tls {
     public static final String PROTOCOL = "TLSv1.3";
 
+    /** Also accepted from third-party programs. */
+    public static final String PREVIOUS_PROTOCOL = "TLSv1.2";
+
     private Tls() {}
 
     /** Returns a context that trusts only the certificate authorities in the PEM file {@code authorityFile}. */

@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * TLS over a non-blocking socket. The public-key steps of a handshake take milliseconds, so they run on a background
- * thread, which then makes the selector report the socket. No {@code close_notify} is sent: frames carry their length,
- * so a truncated one is never delivered.
+ * thread, which then makes the selector report the socket. {@link #close} alone sends no {@code close_notify}: frames carry their
+ * length, so a truncated one is never delivered.
  */
 final class TlsTransport extends Transport {
     private static final int RECORDS_PER_BUFFER = 2;
@@ -50,7 +50,6 @@ final class TlsTransport extends Transport {
     TlsTransport(SelectionKey key, SSLEngine engine) {
         super(key);
         this.engine = engine;
-        engine.setEnabledProtocols(new String[] {Tls.PROTOCOL});
         maxRecordLength = engine.getSession().getPacketBufferSize();
         encryptedInput = ByteBuffer.allocate(RECORDS_PER_BUFFER * maxRecordLength);
         // The engine writes a key update only where a whole record fits, and reading waits for that. So data leaves
@@ -124,6 +123,23 @@ final class TlsTransport extends Transport {
         }
     }
 
+    @Override
+    public void sendClosingAlert() {
+        if (isTaskRunning || !channel.isOpen()) {
+            return;
+        }
+        try {
+            engine.closeOutbound();
+            int producedCount;
+            do {
+                producedCount = engine.wrap(emptyBuffer, encryptedOutput).bytesProduced();
+            } while (producedCount > 0);
+            writeRecords();
+        } catch (IOException e) {
+            // The connection is already lost.
+        }
+    }
+
     private boolean isHandshaking() {
         return engine.getHandshakeStatus() != HandshakeStatus.NOT_HANDSHAKING;
     }
@@ -147,6 +163,10 @@ final class TlsTransport extends Transport {
         writeRecords();
         if (engine.getHandshakeStatus() != HandshakeStatus.NEED_TASK) {
             return true;
+        }
+        // The session has no protocol until the first handshake has ended.
+        if (engine.getSession().getProtocol().equals(Tls.PREVIOUS_PROTOCOL)) {
+            throw new SSLException("the client has started a renegotiation");
         }
         startTask(engine.getDelegatedTask());
         return false;

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -34,6 +35,7 @@ public sealed class Transport implements AutoCloseable permits TlsTransport {
         if (tlsContext != null) {
             engine = tlsContext.createSSLEngine(address.getHostString(), address.getPort());
             engine.setUseClientMode(true);
+            engine.setEnabledProtocols(new String[] {Tls.PROTOCOL});
             SSLParameters parameters = engine.getSSLParameters();
             parameters.setEndpointIdentificationAlgorithm("HTTPS");
             engine.setSSLParameters(parameters);
@@ -41,13 +43,15 @@ public sealed class Transport implements AutoCloseable permits TlsTransport {
         return open(SocketChannel.open(), address, engine, selector);
     }
 
-    /** Takes over a channel that a listener has accepted. */
-    public static Transport accept(SocketChannel channel, @Nullable SSLContext tlsContext, Selector selector)
+    /** Takes over a channel that a listener has accepted. With {@code tlsContext}, the client must use one of {@code tlsProtocols}. */
+    public static Transport accept(
+            SocketChannel channel, @Nullable SSLContext tlsContext, List<String> tlsProtocols, Selector selector)
             throws IOException {
         SSLEngine engine = null;
         if (tlsContext != null) {
             engine = tlsContext.createSSLEngine();
             engine.setUseClientMode(false);
+            engine.setEnabledProtocols(tlsProtocols.toArray(String[]::new));
         }
         return open(channel, null, engine, selector);
     }
@@ -107,6 +111,9 @@ public sealed class Transport implements AutoCloseable permits TlsTransport {
     public String describeRemoteAddress() {
         return String.valueOf(channel.socket().getRemoteSocketAddress());
     }
+
+    /** With TLS, sends the alert of a failure or {@code close_notify}, as far as the socket takes it. Only {@link #close} may follow. */
+    public void sendClosingAlert() {}
 
     @Override
     public void close() {

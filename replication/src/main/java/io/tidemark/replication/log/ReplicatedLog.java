@@ -63,6 +63,9 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns whether committed entries wait for about 2 s or longer until this replica applies them. */
     boolean isLagging();
 
+    /** Returns how far the wall clock is ahead of the nearest one of a responsive peer, or 0 without such a peer. */
+    long getClockSkewUs();
+
     /** Returns whether this replica is still copying entries before its latest snapshot that its peers retain. */
     boolean isHistoryIncomplete();
 

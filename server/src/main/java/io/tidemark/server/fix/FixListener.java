@@ -2,6 +2,7 @@ package io.tidemark.server.fix;
 
 import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.net.Tls;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.connection.Authenticator;
@@ -119,7 +120,8 @@ public final class FixListener implements Poller, AutoCloseable {
             return;
         }
         long id = random.nextLong(1, Long.MAX_VALUE);
-        Transport transport = Transport.accept(channel, tlsContext, loop.getSelector());
+        Transport transport =
+                Transport.accept(channel, tlsContext, List.of(Tls.PROTOCOL, Tls.PREVIOUS_PROTOCOL), loop.getSelector());
         var socket = new FixSocket(
                 transport,
                 output -> new FixConnection(

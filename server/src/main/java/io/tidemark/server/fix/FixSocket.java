@@ -91,6 +91,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     public void close() {
         isClosed = true;
         releaseReservation();
+        transport.sendClosingAlert();
         transport.close();
         connection.close();
     }

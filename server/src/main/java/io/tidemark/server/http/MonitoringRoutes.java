@@ -111,6 +111,8 @@ public record MonitoringRoutes(
                         "1 once a group has lost committed entries"),
                 new Sample("leader", replica.isLeader() ? 1 : 0, "1 if the node leads its group"),
                 new Sample("recovering", replica.isRecovering() ? 1 : 0, "1 until a restarted node has caught up"),
+                new Sample(
+                        "clock_skew_seconds", replica.getClockSkewUs() / 1e6, "Ahead of the nearest clock of a peer"),
                 new Sample("term", counters.term(), "Latest term with a known leader"),
                 new Sample("leader_changes_total", counters.leaderChangeCount(), "Terms with a known leader"),
                 new Sample("log_commit_index", counters.commitIndex(), "Last committed entry"),

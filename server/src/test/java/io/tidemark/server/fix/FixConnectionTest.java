@@ -305,7 +305,7 @@ class FixConnectionTest {
             String text = formatLogon(1) + formatOrder(2) + formatMessage("5", 3, "");
             client.write(ISO_8859_1.encode(text.replace('|', '\1')));
             try (var socket = new FixSocket(
-                    Transport.accept(listener.accept(), null, selector),
+                    Transport.accept(listener.accept(), null, List.of(), selector),
                     output -> new FixConnection(
                             1, service, leader.authenticator(), new MessageParser(), refusals::add, output))) {
                 servers.runFor(Duration.ofMillis(10));

@@ -31,6 +31,9 @@ final class LeaderPlacement {
     /** A round that contradicts a verdict subtracts this multiple of its duration, so that noise restarts no wait. */
     private static final int CONTRARY_ROUND_WEIGHT = 2;
 
+    /** No follower is slow in comparison with this delay. */
+    private static final long ANY_DELAY_NS = Long.MAX_VALUE / 4;
+
     private final RaftContext context;
     private final Pipeline pipeline;
     private final PeerMonitor monitor;
@@ -61,6 +64,9 @@ final class LeaderPlacement {
         lastRoundNs = nowNs;
         long delayNs = monitor.computeDelayNs(context.self, nowNs);
         boolean isLeaderSlow = trackSlowness(delayNs - monitor.computeOwnWorkDelayNs(), roundNs, nowNs);
+        if (context.clockSkew.isSkewed()) {
+            return selectAnySuccessor(nowNs);
+        }
         boolean isBusy = context.history.isBusy();
         int follower = findPreferredFollower(isLeaderSlow || isBusy, /* overridesRefusal= */ false, delayNs, nowNs);
         refusedDurationNs =
@@ -90,6 +96,15 @@ final class LeaderPlacement {
     /** Returns whether the latest round selected a successor because this leader is slow. */
     boolean isLeaderSlow() {
         return slowVerdictNs == lastRoundNs;
+    }
+
+    /** A wrong clock is worse than a follower's delay or refusal. */
+    private int selectAnySuccessor(long nowNs) {
+        int follower =
+                findPreferredFollower(/* skipsLeader= */ true, /* overridesRefusal= */ false, ANY_DELAY_NS, nowNs);
+        return follower != NO_REPLICA
+                ? follower
+                : findPreferredFollower(/* skipsLeader= */ true, /* overridesRefusal= */ true, ANY_DELAY_NS, nowNs);
     }
 
     /** Returns whether this leader has been slow for long enough. */

@@ -41,6 +41,7 @@ final class PeerMonitor {
 
     void runRound(boolean isCommitStalled, long nowNs) {
         localDelays.endRound(nextRoundNs, nowNs);
+        context.clockSkew.endRound(nowNs);
         // A fixed interval could always miss the periodic stalls of a CPU quota.
         nextRoundNs = nowNs + MEAN_ROUND_NS / 2 + context.random.nextLong(MEAN_ROUND_NS);
         long localDelayNs = localDelays.computeDelayNs();
@@ -56,10 +57,11 @@ final class PeerMonitor {
                     .thirdRoundTripNs(getRoundTripNs(context.getThirdReplica(replica)))
                     .thirdSilenceNs(peers[context.getThirdReplica(replica)].computeSilenceNs(nowNs))
                     .localDelayNs(localDelayNs)
+                    .wallTimeUs(context.clockSkew.getWallTimeUs())
                     .flags()
                     .clear()
                     .commitStalled(isCommitStalled)
-                    .declinesLeadership(context.history.declinesLeadership(nowNs));
+                    .declinesLeadership(context.history.declinesLeadership(nowNs) || context.clockSkew.isSkewed());
             context.termClock.encodeOwnTerm(encoder, nowNs);
             context.sender.queueMessage(replica);
         }
@@ -79,7 +81,9 @@ final class PeerMonitor {
         // The clock of an earlier process had another origin.
         if (probe.echoNonce() == nonce) {
             peer.echoTimeNs = probe.echoTimeNs();
-            peer.roundTrips.addSample(nowNs - probe.echoTimeNs() - probe.echoDelayNs());
+            long roundTripNs = nowNs - probe.echoTimeNs() - probe.echoDelayNs();
+            peer.roundTrips.addSample(roundTripNs);
+            context.clockSkew.addSample(replica, probe.wallTimeUs(), roundTripNs, nowNs);
             context.termClock.onProbe(probe);
         }
     }

@@ -35,6 +35,7 @@ final class RaftContext {
     final ApplyLag applyLag = new ApplyLag();
     final SnapshotDeadline snapshotDeadline = new SnapshotDeadline(this);
     final TermClock termClock = new TermClock(this);
+    final ClockSkew clockSkew;
     final RandomGenerator random;
     final RaftSender sender;
     final TermStore terms;
@@ -51,6 +52,7 @@ final class RaftContext {
         heartbeatIntervalNs = config.electionTimeoutNs() / HEARTBEATS_PER_TIMEOUT;
         responseTimeoutNs = Math.max(config.electionTimeoutNs(), MIN_RESPONSE_TIMEOUT_NS);
         delays = new DelayHistory(config.electionTimeoutNs());
+        clockSkew = new ClockSkew(environment.wallClock(), peers, logger);
         random = environment.random();
         sender = new RaftSender(ReplicaIds.getGroup(node), environment.network());
         terms = new TermStore(environment.disk());

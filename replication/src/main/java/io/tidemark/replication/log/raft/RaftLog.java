@@ -181,6 +181,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getClockSkewUs() {
+        return context.clockSkew.getSkewUs();
+    }
+
+    @Override
     public boolean isHistoryIncomplete() {
         return historyRepair.isIncomplete();
     }

@@ -1,6 +1,7 @@
 package io.tidemark.replication.log.raft;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.log.LogConfig;
@@ -11,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -240,6 +242,72 @@ class LeaderPlacementTest {
         group.runForMs(20_000);
 
         assertThat(group.getLeader().getId()).isZero();
+    }
+
+    /** B524. */
+    @ParameterizedTest
+    @ValueSource(ints = {-28_800, 6, 28_800})
+    void leaderWithASkewedClockHandsOverUntilItIsCorrected(int skewSeconds) {
+        runLoad(2000);
+        shiftWallClock(0, skewSeconds);
+        runLoad(1000);
+        assertThat(leaders).hasSize(2).doesNotHaveDuplicates();
+
+        runLoad(30_000);
+        assertThat(leaders).hasSize(2);
+        assertThat(group.cluster.getNodes())
+                .map(node -> Math.round(node.getReplica().getClockSkewUs() / 1e6))
+                .containsExactly((long) skewSeconds, 0L, 0L);
+
+        shiftWallClock(0, -skewSeconds);
+        runLoad(12_000);
+        assertThat(leaders).hasSize(3).endsWith(0);
+    }
+
+    @Test
+    void leaderWithASkewedClockHandsOverAlthoughBothFollowersDecline() {
+        for (int count = 0; count < 2; count++) {
+            runLoad(1000);
+            group.getLeader().getReplica().startHandover();
+        }
+        runLoad(1000);
+        int skewedLeader = group.getLeader().getId();
+        assertThat(leaders).hasSize(3).doesNotHaveDuplicates();
+
+        shiftWallClock(skewedLeader, 60);
+        runLoad(5000);
+
+        assertThat(leaders).hasSize(4);
+        assertThat(group.getLeader().getId()).isNotEqualTo(skewedLeader);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 0, 0", "0, 60, 0", "60, 60, 60", "60, 0, -60"})
+    void leaderStaysUnlessBothFollowersAgreeOnAnotherTime(int leaderSeconds, int firstSeconds, int secondSeconds) {
+        shiftWallClock(0, leaderSeconds);
+        runLoad(100);
+        shiftWallClock(1, firstSeconds);
+        shiftWallClock(2, secondSeconds);
+        runLoad(15_000);
+
+        assertThat(leaders).containsExactly(0);
+    }
+
+    @Test
+    void probesThatWereQueuedDuringAPauseShowNoSkew() {
+        runLoad(1000);
+        group.getNode(1).pauseProcess();
+        runLoad(10_000);
+        group.getNode(1).resumeProcess();
+
+        runLoad(
+                1000,
+                leader -> assertThat(group.getNode(1).getReplica().getClockSkewUs())
+                        .isBetween(-500_000L, 500_000L));
+    }
+
+    private void shiftWallClock(int replica, int seconds) {
+        group.getNode(replica).shiftClocks(0, SECONDS.toMicros(seconds));
     }
 
     private void setSlow(Slowdown slowdown, int replica, boolean isSlow) {
