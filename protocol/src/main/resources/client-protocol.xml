@@ -255,6 +255,8 @@
 
   <!-- In a ledger's log only: an operator's command and who sent it. -->
   <sbe:message name="LoggedCommand" id="42">
+    <field name="maxReferenceSize" id="3" type="int64" sinceVersion="5" description="What the leader's heap allows, in accounts"/>
+    <field name="maxAddedRowCount" id="4" type="int64" sinceVersion="5" description="The same for this command, in rows"/>
     <data name="actor" id="1" type="Text"/>
     <data name="request" id="2" type="Bytes" description="A Submit as JSON, in the zlib format"/>
   </sbe:message>

@@ -7,11 +7,18 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Maps identifiers to dense indexes and back. Three primitive arrays hold it, so the collector has nothing to trace. */
 public final class NameTable {
     private final String field;
     private final int maxSize;
+
+    /** Holds the names below index {@link #baseSize}, and no longer changes. The fields below hold the others, and count from 0. */
+    private final @Nullable NameTable base;
+
+    private final int baseSize;
     private byte[] characters = new byte[64];
     /** Name {@code i} occupies {@code characters[offsets[i]]} up to {@code characters[offsets[i + 1]]}. */
     private int[] offsets = new int[8];
@@ -22,21 +29,35 @@ public final class NameTable {
 
     /** {@code field} is what error messages call a name, such as "account". */
     public NameTable(String field, int maxSize) {
+        this(field, maxSize, null);
+    }
+
+    private NameTable(String field, int maxSize, @Nullable NameTable base) {
         this.field = field;
         this.maxSize = maxSize;
+        this.base = base;
+        baseSize = base == null ? 0 : base.size;
     }
 
     public int size() {
-        return size;
+        return baseSize + size;
     }
 
     public String getName(int index) {
+        return base != null && index < baseSize ? base.getName(index) : getOwnName(index - baseSize);
+    }
+
+    private String getOwnName(int index) {
         return new String(characters, offsets[index], offsets[index + 1] - offsets[index], StandardCharsets.US_ASCII);
     }
 
     /** Returns the index of {@code name} or {@link ReferenceData#NOT_FOUND}, without allocating. */
     public int findIndex(CharSequence name) {
-        return slots[findSlot(name)] - 1;
+        int ownNumber = slots[findSlot(name)];
+        if (ownNumber != 0) {
+            return baseSize + ownNumber - 1;
+        }
+        return base == null ? ReferenceData.NOT_FOUND : base.findIndex(name);
     }
 
     /** Returns the index of {@code name}, which is validated and appended if it is new. */
@@ -56,10 +77,10 @@ public final class NameTable {
     int add(String name) {
         Bounds.checkIdentifier(field, name);
         int slot = findSlot(name);
-        if (slots[slot] != 0) {
+        if (slots[slot] != 0 || (base != null && base.findIndex(name) != ReferenceData.NOT_FOUND)) {
             throw new InvalidInputException("duplicate " + field + " '" + name + "'");
         }
-        if (size == maxSize) {
+        if (size() == maxSize) {
             throw new InvalidInputException(field + " '" + name + "' exceeds the maximum count of " + maxSize);
         }
         int start = offsets[size];
@@ -75,14 +96,14 @@ public final class NameTable {
         if (2 * size > slots.length) {
             slots = new int[2 * slots.length];
             for (int index = 0; index < size; index++) {
-                slots[findSlot(getName(index))] = index + 1;
+                slots[findSlot(getOwnName(index))] = index + 1;
             }
         }
-        return size - 1;
+        return size() - 1;
     }
 
     NameTable copy() {
-        NameTable copy = new NameTable(field, maxSize);
+        NameTable copy = new NameTable(field, maxSize, base);
         copy.characters = characters.clone();
         copy.offsets = offsets.clone();
         copy.slots = slots.clone();
@@ -90,8 +111,26 @@ public final class NameTable {
         return copy;
     }
 
+    /** Returns a table to append to, which shares the names of the first table in this one's history. This one must not change any more. */
+    NameTable createExtension() {
+        return base == null ? new NameTable(field, maxSize, this) : copy();
+    }
+
+    /** Returns whether both tables append the same names to the same instance. */
+    boolean isSameExtension(NameTable other) {
+        return base == other.base
+                && Arrays.equals(offsets, 0, size + 1, other.offsets, 0, other.size + 1)
+                && Arrays.equals(characters, 0, offsets[size], other.characters, 0, offsets[size]);
+    }
+
     /** The slots are stored too, which makes the hash function part of the format. */
     void writeTo(DataOutput output) throws IOException {
+        if (base != null) {
+            NameTable allNames = base.copy();
+            IntStream.range(0, size).forEach(index -> allNames.add(getOwnName(index)));
+            allNames.writeTo(output);
+            return;
+        }
         ArrayCodec.writeInts(output, offsets, size + 1);
         ArrayCodec.writeInts(output, slots, slots.length);
         output.writeInt(offsets[size]);

@@ -1,6 +1,7 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.admin.ContractStatus;
+import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
@@ -40,6 +41,7 @@ public final class ReferenceData {
     private final Reason[] refusals;
     private final int gatewayCount;
     private final int engineCount;
+    private final SharedVersions sharedVersions = new SharedVersions();
 
     ReferenceData(ReferenceDataBuilder builder) {
         productNames = builder.productNames.copy();
@@ -82,6 +84,17 @@ public final class ReferenceData {
                 .filter(ReferenceUpdate.ContractUpdate.class::isInstance)
                 .count();
         return builder.build();
+    }
+
+    /** Returns the one instance in this process that equals {@code version}, which derives from this opening data. */
+    public ReferenceData internVersion(ReferenceData version) {
+        return sharedVersions.internVersion(this, version);
+    }
+
+    /** Returns the size that a {@link GrowthLimit} bounds. */
+    public long computeSize() {
+        return GrowthLimit.computeSize(
+                getAccountCount(), members.size() + products.size() + contracts.size() + spreads.size());
     }
 
     public int getGatewayCount() {

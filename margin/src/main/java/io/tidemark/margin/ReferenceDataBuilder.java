@@ -29,7 +29,7 @@ public final class ReferenceDataBuilder {
     int gatewayCount;
     int engineCount;
 
-    /** The account table is the only large part, so instances share it and it is copied on write. */
+    /** The account table is the only large part, so instances share it and it is extended on write. */
     private boolean accountsShared;
 
     ReferenceDataBuilder() {
@@ -126,7 +126,7 @@ public final class ReferenceDataBuilder {
         Bounds.checkRange("gateway", gateway, 0, Bounds.MAX_GATEWAY_COUNT - 1);
         int memberIndex = memberNames.requireIndex(member);
         if (accountsShared) {
-            accounts = accounts.copy();
+            accounts = accounts.createExtension();
             accountsShared = false;
         }
         accounts.add(name, memberIndex, gateway, group);

@@ -81,6 +81,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         agent = new Agent(loop.getEventLoop(), failureHandler);
         service = openService(loop.getRouter().createNetwork(config.id()));
         service.setRestoreCondition(process.restoreRequirement()::isActive);
+        service.setGrowthLimit(process.memory().getGrowthLimit());
         authenticator = new Authenticator(
                 credentials,
                 TokenEdits.recordCredentials(credentials, config.dataDirectory())
@@ -164,6 +165,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                 settings.createServiceContext(
                         process.exchange(),
                         process.opening(),
+                        process.previousReleases(),
                         environment,
                         process.memory().getMaxRetentionBytes()),
                 Worker.create("event-archive", agent),
@@ -175,7 +177,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         return process.memory()
                 .computeCapacity(
                         config.getGroup(),
-                        service.getReferenceData().getAccountCount(),
+                        service.getReferenceData().computeSize(),
                         service instanceof GatewayService gateway && gateway.hasFixSessions());
     }
 

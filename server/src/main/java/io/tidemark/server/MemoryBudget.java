@@ -4,6 +4,7 @@ import io.tidemark.gateway.fix.FixLimits;
 import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.ReplicaIds;
 import io.tidemark.server.config.ProcessConfig;
@@ -59,10 +60,16 @@ public final class MemoryBudget {
     /** The rest of the spare heap is for connections, new positions, waiting requests, snapshots being loaded and garbage. */
     private static final double ORDER_SHARE = 2.0 / 3;
 
+    /** A replica's state for one member, product, contract or spread, at most. */
+    private static final long OTHER_ROW_BYTES = 1_024;
+
+    /** A decoded row of a change that has not arrived in full. Shard 0 has a quarter of that in its channel to each group. */
+    private static final long PENDING_ROW_BYTES = 256;
+
     private static final double MIN_CAPACITY_FACTOR = 1.0 / 64;
 
     private final GroupLayout layout;
-    private final int openingAccountCount;
+    private final long openingSize;
     private final double fullCapacityBytes;
     private final long spareBytes;
     private final double bytesPerAccount;
@@ -71,6 +78,7 @@ public final class MemoryBudget {
     private final int gatewayCount;
     private final int replayerCount;
     private final long maxRetentionBytes;
+    private final GrowthLimit growthLimit;
 
     /** The gateways that share the memory for FIX. A gateway never loses all of its sessions. */
     private final Set<Integer> fixGroups = ConcurrentHashMap.newKeySet();
@@ -86,9 +94,7 @@ public final class MemoryBudget {
             long oldGenerationBytes,
             long youngGenerationBytes) {
         layout = topology.layout();
-        List<Role> roles = process.listReplicaIds().stream()
-                .map(id -> layout.getRole(ReplicaIds.getGroup(id)))
-                .toList();
+        List<Role> roles = listRoles(process);
         gatewayCount = Collections.frequency(roles, Role.GATEWAY);
         long eventCount = BitUtil.findNextPositivePowerOfTwo(topology.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         long openingBytes = PROCESS_BYTES
@@ -134,10 +140,9 @@ public final class MemoryBudget {
         double surplusBytes = Math.max(0, freeBytes - fullCapacityBytes);
         replayerCount = (int) Math.min(gatewayCount, minReplayerCount + surplusBytes / 2 / replayerBytes);
         spareBytes = freeBytes - (long) ((replayerCount - minReplayerCount) * replayerBytes);
-        openingAccountCount = exchange.referenceData().getAccountCount();
-        bytesPerAccount = PROCESS_BYTES_PER_ACCOUNT
-                + roles.stream().mapToDouble(this::getBytesPerAccount).sum()
-                + replayerCount * getBytesPerAccount(Role.GATEWAY);
+        openingSize = exchange.referenceData().computeSize();
+        bytesPerAccount = estimateBytesPerAccount(roles);
+        growthLimit = computeGrowthLimit(topology, youngGenerationBytes);
         directBytes = (long) (DIRECT_SHARE * oldGenerationBytes);
         inputBytes = MIN_INPUT_BYTES + (long) (INPUT_SHARE * freeBytes);
     }
@@ -176,9 +181,14 @@ public final class MemoryBudget {
         return maxRetentionBytes;
     }
 
-    /** Returns what the replica of {@code group} may hold once the exchange has {@code accountCount} accounts. Thread-safe. */
-    Capacity computeCapacity(int group, int accountCount, boolean hasFixSessions) {
-        double spareFactor = (spareBytes - bytesPerAccount * (accountCount - openingAccountCount)) / fullCapacityBytes;
+    GrowthLimit getGrowthLimit() {
+        return growthLimit;
+    }
+
+    /** Returns what the replica of {@code group} may hold with reference data of {@code referenceSize}, in accounts. Thread-safe. */
+    Capacity computeCapacity(int group, long referenceSize, boolean hasFixSessions) {
+        double spareFactor =
+                (spareBytes - bytesPerAccount * Math.max(0, referenceSize - openingSize)) / fullCapacityBytes;
         double capacityFactor = Math.max(0, Math.min(1, spareFactor));
         int orderCount = (int) (capacityFactor * getFullCapacity(layout.getRole(group)));
         if (layout.getRole(group) != Role.GATEWAY) {
@@ -195,6 +205,36 @@ public final class MemoryBudget {
                 toPercent(capacityFactor * (gatewayCount + replayerCount) / holderCount),
                 toPercent(
                         ((double) directBytes / holderCount - FixLimits.MAX_RECENT_BYTES) / FixLimits.MAX_FILL_BYTES));
+    }
+
+    private List<Role> listRoles(ProcessConfig process) {
+        return process.listReplicaIds().stream()
+                .map(id -> layout.getRole(ReplicaIds.getGroup(id)))
+                .toList();
+    }
+
+    /** Additions get the part of the spare heap that live orders cannot occupy. It assumes as much spare heap in every process. */
+    private GrowthLimit computeGrowthLimit(Topology topology, long youngGenerationBytes) {
+        double maxBytesPerAccount = 0;
+        long maxCopyCount = layout.getGroupCount() / 4;
+        for (ProcessConfig process : topology.processes()) {
+            maxBytesPerAccount = Math.max(maxBytesPerAccount, estimateBytesPerAccount(listRoles(process)));
+            maxCopyCount = Math.max(maxCopyCount, process.listReplicaIds().size());
+        }
+        double growthBytes = (1 - ORDER_SHARE) * spareBytes;
+        // Pending rows are temporary, so they may stay in the young generation.
+        double pendingBytes = (growthBytes + youngGenerationBytes) / 2;
+        return new GrowthLimit(openingSize + (long) (growthBytes / maxBytesPerAccount), (long)
+                (pendingBytes / PENDING_ROW_BYTES / maxCopyCount));
+    }
+
+    /** Returns what one account adds to a process with {@code roles}, or as much other reference data. */
+    private double estimateBytesPerAccount(List<Role> roles) {
+        double accountBytes =
+                roles.stream().mapToDouble(this::getBytesPerAccount).sum()
+                        + replayerCount * getBytesPerAccount(Role.GATEWAY);
+        double otherBytes = (double) (roles.size() + replayerCount) * OTHER_ROW_BYTES / GrowthLimit.OTHER_ROW_SIZE;
+        return PROCESS_BYTES_PER_ACCOUNT + Math.max(accountBytes, otherBytes);
     }
 
     private static int toPercent(double fraction) {

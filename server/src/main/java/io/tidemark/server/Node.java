@@ -203,6 +203,7 @@ public final class Node implements AutoCloseable {
                 addresses,
                 exchange,
                 opening,
+                topology.createPreviousReleases(),
                 memory,
                 new ReplayerCache<>(
                         memory.getReplayerCount(), ReplayerCache.DEFAULT_MIN_TURN, memory.createReplayerHeapCheck()),

@@ -17,6 +17,7 @@ import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.Tuning;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.session.ServiceContext;
+import io.tidemark.upgrade.PreviousReleases;
 
 /**
  * Derives the configuration of each part of one node from the topology.
@@ -54,13 +55,17 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
 
     /** The log retains at most {@code maxRetentionBytes}, whatever the setting. */
     public ServiceContext createServiceContext(
-            Exchange exchange, OpeningAllocation opening, NodeEnvironment environment, long maxRetentionBytes) {
+            Exchange exchange,
+            OpeningAllocation opening,
+            PreviousReleases previousReleases,
+            NodeEnvironment environment,
+            long maxRetentionBytes) {
         return new ServiceContext(
                 topology.layout(),
                 exchange,
                 opening,
                 topology.tuning().createAllocationPolicy(),
-                topology.createPreviousReleases(),
+                previousReleases,
                 topology.tuning(),
                 createReplicaConfig(maxRetentionBytes),
                 environment);

@@ -13,6 +13,7 @@ import io.tidemark.server.http.HttpQuotas;
 import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.peer.SharedConnections;
+import io.tidemark.upgrade.PreviousReleases;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -30,6 +31,7 @@ record ProcessContext(
         CurrentAddresses addresses,
         Exchange exchange,
         OpeningAllocation opening,
+        PreviousReleases previousReleases,
         MemoryBudget memory,
         ReplayerCache<LogReplayer<Gateway>> replayerCache,
         InputBudget inputBudget,

@@ -2,15 +2,20 @@ package io.tidemark.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.PlacedTopologies;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.session.Capacity;
+import io.tidemark.server.session.RoleService;
 import io.tidemark.server.session.SimulatedServers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -63,6 +69,37 @@ class MemoryBudgetTest {
         assertThat(budget.computeCapacity(0, 900_000, false).maxOrderCount())
                 .isPositive()
                 .isLessThan(budget.computeCapacity(0, 1, false).maxOrderCount() / 2);
+    }
+
+    /** B505 */
+    @Test
+    void additionsBeyondTheLeadersHeapAreRejected() throws IOException {
+        var servers = new SimulatedServers(directory, Map.of());
+        RoleService shard =
+                servers.getServer(servers.awaitLeader(SimulatedServers.LEDGER)).service();
+        String member = shard.getReferenceData().getMember(0).name();
+        IntFunction<Command> createAddition = count -> new Command.AddAccounts(IntStream.range(0, count)
+                .mapToObj(index -> new Command.NewAccount("NEW-" + count + "-" + index, member, 0, null))
+                .toList());
+        shard.setGrowthLimit(new GrowthLimit(shard.getReferenceData().computeSize() + 5, /* maxRowCount= */ 4));
+
+        assertThat(servers.executeCommand(createAddition.apply(5)).toString()).contains("REJECTED", "4 at a time");
+        assertThat(servers.executeCommand(createAddition.apply(3)).status()).isEqualTo(Change.Status.COMPLETED);
+        assertThat(servers.executeCommand(createAddition.apply(4)).toString()).contains("REJECTED", "room for 2 more");
+        assertThat(servers.executeCommand(new Command.AddMember("NEW", "1".repeat(64)))
+                        .toString())
+                .contains("REJECTED", "room for 0 more");
+        assertThat(servers.executeCommand(createAddition.apply(2)).status()).isEqualTo(Change.Status.COMPLETED);
+    }
+
+    @Test
+    void largestAdditionLeavesTwoThirdsOfTheOrderCapacity() throws IOException {
+        MemoryBudget budget = createFullSizeBudget(8L << 30);
+        long maxSize = budget.getGrowthLimit().maxSize();
+
+        assertThat(maxSize).isGreaterThan(300_000);
+        assertThat(budget.computeCapacity(0, maxSize, false).maxOrderCount())
+                .isCloseTo(budget.computeCapacity(0, 1, false).maxOrderCount() * 2 / 3, withinPercentage(1));
     }
 
     /** A gateway's full limits take 44 MiB on the heap and 80 MiB off it, and each copy for old events as much. */

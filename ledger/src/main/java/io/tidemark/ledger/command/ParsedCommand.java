@@ -4,6 +4,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
@@ -14,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 public final class ParsedCommand {
     public final String actor;
     public final LedgerRequest.Submit request;
+    private final GrowthLimit growthLimit;
     private @Nullable Integer checksum;
     private @Nullable ChangePlan plan;
     private @Nullable ReferenceData plannedData;
 
     public ParsedCommand(LoggedCommandDecoder command) {
+        growthLimit = new GrowthLimit(command.maxReferenceSize(), command.maxAddedRowCount());
         actor = command.actor();
         request = AdminCodec.decodeLoggedRequest(command);
     }
@@ -45,6 +48,7 @@ public final class ParsedCommand {
 
     /** Returns the plan, or throws an {@link InvalidInputException} that names the bad field. */
     public ChangePlan getPlan(CommandPlanner planner, ReferenceData current) {
+        growthLimit.checkCommand(request.command(), current.computeSize());
         return plan != null && plannedData == current ? plan : planner.createPlan(request.command());
     }
 

@@ -106,7 +106,7 @@ public final class ExchangeSettings {
         }
         List<ReferenceUpdate> updates = List.copyOf(pendingUpdates);
         pendingUpdates.clear();
-        referenceData = referenceData.applyAll(updates);
+        referenceData = openingData.internVersion(referenceData.applyAll(updates));
         return updates;
     }
 
@@ -247,7 +247,7 @@ public final class ExchangeSettings {
 
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.checkVersion(input, "exchange settings", VERSION);
-        referenceData = ReferenceDataCodec.read(openingData, input);
+        referenceData = openingData.internVersion(ReferenceDataCodec.read(openingData, input));
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }

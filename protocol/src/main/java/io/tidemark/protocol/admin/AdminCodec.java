@@ -63,6 +63,10 @@ public final class AdminCodec {
      * Returns the compressed {@code LoggedCommand}, which {@link #splitLoggedCommand} fits into the log.
      */
     public static byte[] encodeLoggedCommand(String actor, LedgerRequest.Submit request) {
+        return encodeLoggedCommand(actor, request, GrowthLimit.UNLIMITED);
+    }
+
+    public static byte[] encodeLoggedCommand(String actor, LedgerRequest.Submit request, GrowthLimit limit) {
         var compressed = new ByteArrayOutputStream();
         try (var output = new DeflaterOutputStream(compressed)) {
             output.write(AdminJson.write(request));
@@ -72,7 +76,10 @@ public final class AdminCodec {
 
         return Messages.encode(
                 new LoggedCommandEncoder(),
-                command -> command.actor(actor).putRequest(compressed.toByteArray(), 0, compressed.size()));
+                command -> command.maxReferenceSize(limit.maxSize())
+                        .maxAddedRowCount(limit.maxRowCount())
+                        .actor(actor)
+                        .putRequest(compressed.toByteArray(), 0, compressed.size()));
     }
 
     /** Returns what to append to the log, in order: {@code command} itself, or its {@code LoggedCommandPart}s if it is long. */

@@ -67,7 +67,7 @@ record AdminCall(
             }
             List<byte[]> parts = request instanceof LedgerRequest.Submit submit
                     ? AdminCodec.splitLoggedCommand(AdminCodec.encodeLoggedCommand(
-                            identity.getPrimaryPrincipal().name(), submit))
+                            identity.getPrimaryPrincipal().name(), submit, service.getGrowthLimit()))
                     : List.of();
             return () -> submitRequest(request, parts);
         } catch (RuntimeException e) {

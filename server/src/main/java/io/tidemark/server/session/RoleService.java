@@ -7,6 +7,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
@@ -34,6 +35,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     private final List<BatchIntake> intakes = new ArrayList<>();
     private final ReplicaExtensions extensions = new ReplicaExtensions();
     private @Nullable LeaderLink leaderLink;
+    private volatile GrowthLimit growthLimit = GrowthLimit.UNLIMITED;
     private BooleanSupplier restoreCondition = () -> false;
 
     RoleService(ServiceContext context) {
@@ -75,6 +77,15 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
                 && !replica.isHistoryIncomplete()
                 && replica.canGroupCommit()
                 && replica.getAppliedIndex() > 0;
+    }
+
+    public final void setGrowthLimit(GrowthLimit limit) {
+        growthLimit = limit;
+    }
+
+    /** Any thread may call. */
+    public final GrowthLimit getGrowthLimit() {
+        return growthLimit;
     }
 
     public final void setRestoreCondition(BooleanSupplier condition) {

@@ -54,7 +54,7 @@ import java.util.stream.Stream;
 public final class SimulatedServers {
     public static final int GATEWAY = 0;
     static final int ENGINE = 2;
-    static final int LEDGER = 3;
+    public static final int LEDGER = 3;
     static final int ALPHA_ACCOUNT = 0;
     static final int BETA_ACCOUNT = 1;
     static final int ALPHA_ACCOUNT_ON_OTHER_GATEWAY = 2;
@@ -234,6 +234,7 @@ public final class SimulatedServers {
                 settings.createServiceContext(
                         EXCHANGE,
                         NodeSettings.createOpeningAllocation(topology, EXCHANGE),
+                        topology.createPreviousReleases(),
                         environment,
                         Long.MAX_VALUE),
                 worker,
