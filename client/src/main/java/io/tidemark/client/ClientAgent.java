@@ -20,7 +20,6 @@ import java.io.InterruptedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -354,16 +353,17 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private void runEventLoop() {
         try (core) {
             long nextExpiryNs = System.nanoTime();
+            boolean isExpiring = false;
             while (!isClosed) {
-                sendSubmissions();
-                core.poll(POLL_TIMEOUT_MS);
+                boolean isIdle = sendSubmissions() && !isExpiring;
+                core.poll(isIdle ? POLL_TIMEOUT_MS : 0);
                 updateGateways();
                 long nowNs = System.nanoTime();
-                if (nowNs - nextExpiryNs >= 0) {
+                if (isExpiring || nowNs - nextExpiryNs >= 0) {
                     nextExpiryNs = nowNs + TimeUnit.MILLISECONDS.toNanos(POLL_TIMEOUT_MS);
-                    orderRequests.expireRequests(nowNs, (group, requestId) -> {});
-                    commands.expireRequests(nowNs, (group, requestId) -> {});
-                    adminCalls.expireRequests(nowNs, core::abandonAdminCall);
+                    isExpiring = !orderRequests.expireRequests(nowNs, (group, requestId) -> {});
+                    isExpiring |= !commands.expireRequests(nowNs, (group, requestId) -> {});
+                    isExpiring |= !adminCalls.expireRequests(nowNs, core::abandonAdminCall);
                     if (subscribedGatewayCount > 0) {
                         contractWatcher.reportChanges(core.getContractVersion());
                     }
@@ -384,13 +384,20 @@ final class ClientAgent implements CoreListener, AdminCaller {
         }
     }
 
-    private void sendSubmissions() {
-        backlogsByGateway.forEach(GatewayBacklog::sendDueRequests);
-        List<Submission> requests = new ArrayList<>();
-        submissions.drainTo(requests);
-        requests.forEach(request -> request.quota().release());
-        requests.forEach(request -> request.action().accept(core));
+    /** Returns false if a {@link TimeSlice} has ended before its requests. */
+    private boolean sendSubmissions() {
+        backlogsByGateway.forEach(GatewayBacklog::poll);
+        var slice = new TimeSlice();
+        for (int count = submissions.size(); count > 0 && slice.tryContinue(); count--) {
+            // A thread that closes the client also takes submissions.
+            Submission request = submissions.poll();
+            if (request != null) {
+                request.quota().release();
+                request.action().accept(core);
+            }
+        }
         core.flush();
+        return !slice.isExhausted() && backlogsByGateway.stream().noneMatch(GatewayBacklog::isPollDue);
     }
 
     private void finishRequests() {

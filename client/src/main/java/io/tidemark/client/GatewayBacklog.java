@@ -34,6 +34,7 @@ final class GatewayBacklog {
     private final Map<String, Integer> entryCountsByAccount = new HashMap<>();
 
     private final SendWindow window = new SendWindow(System.nanoTime());
+    private final TimeSlice slice = new TimeSlice();
     private final ClientCore core;
     private final int gateway;
     private final int capacity;
@@ -111,9 +112,20 @@ final class GatewayBacklog {
         request.sendTo(core);
     }
 
+    /** Sends the due requests in a new {@link TimeSlice}, which the following additions share. */
+    void poll() {
+        slice.reset();
+        sendDueRequests();
+    }
+
+    /** Returns whether due requests may have been left for the next {@link #poll}. */
+    boolean isPollDue() {
+        return slice.isExhausted();
+    }
+
     /** Without a responsive leader, all requests wait in the core. */
-    void sendDueRequests() {
-        for (Entry entry = entries.peek(); entry != null; entry = entries.peek()) {
+    private void sendDueRequests() {
+        for (Entry entry = entries.peek(); entry != null && slice.tryContinue(); entry = entries.peek()) {
             long nowNs = System.nanoTime();
             SendWindow.Decision decision = entry.newOrder() == null
                     ? SendWindow.Decision.SEND

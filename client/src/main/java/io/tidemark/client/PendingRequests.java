@@ -82,17 +82,23 @@ final class PendingRequests<T> {
         return Optional.ofNullable(requestsById.remove(requestId)).map(request -> request.response);
     }
 
-    void expireRequests(long nowNs, TimeoutListener listener) {
+    /** Returns false if further requests have expired than one {@link TimeSlice} allows. */
+    boolean expireRequests(long nowNs, TimeoutListener listener) {
+        var slice = new TimeSlice();
         for (var entries = requestsById.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<Long, Request> entry = entries.next();
             Request request = entry.getValue();
             String cause = request.expiry.findCause(request.getElapsedNs(nowNs));
             if (cause != null) {
+                if (!slice.tryContinue()) {
+                    return false;
+                }
                 listener.onTimeout(request.group, entry.getKey());
                 entries.remove();
                 request.response.completeExceptionally(new OutcomeUnknownException(cause, null));
             }
         }
+        return true;
     }
 
     void failAll(IOException error) {

@@ -41,6 +41,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.LongStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -648,6 +650,29 @@ class MemberClientTest {
         assertThat(events.take())
                 .extracting(OrderEvent::type, OrderEvent::price, OrderEvent::amount)
                 .containsExactly(EventType.ACCEPTED, new BigDecimal("5012.25"), new BigDecimal("12.50"));
+    }
+
+    /** B61: meanwhile the client neither read nor sent heartbeats, so the node closed it as idle. */
+    @Test
+    void clientKeepsReadingWhileManyRequestsTimeOut() throws Exception {
+        connectClient(group.createConfig().withRequestTimeout(Duration.ofSeconds(2)));
+        var hasSentEvent = new AtomicBoolean();
+
+        List<CompletableFuture<Boolean>> hadEventAtTimeout = LongStream.rangeClosed(1, 100)
+                .mapToObj(orderId -> client.cancelOrder("A1", orderId).handle((event, timeout) -> {
+                    // Each callback outlasts a time slice, and the first lets all other requests expire.
+                    boolean isFirst = !hasSentEvent.getAndSet(true);
+                    LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(isFirst ? 300 : 5));
+                    if (orderId == 50) {
+                        leader.sendEvent(
+                                FIRST_POSITION + 1,
+                                other -> other.eventType(EventType.ACCEPTED).orderId(1_000));
+                    }
+                    return !events.isEmpty();
+                }))
+                .toList();
+
+        assertThat(hadEventAtTimeout.get(99).get()).isTrue();
     }
 
     @Test
