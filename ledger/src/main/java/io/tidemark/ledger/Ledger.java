@@ -109,6 +109,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Members members;
     private final Corrector corrector;
     private final GrantedLeases leases;
+    private final LateMembers lateMembers;
     private final GrantedStepPermits stepPermits;
     private final FeedMonitor feedMonitor;
     private final FundsMonitor monitor;
@@ -141,7 +142,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         marks = new Marks(shard, exchange);
         members = new Members(shard, marks, exchange);
         corrector = new Corrector(shard, marks, members);
-        leases = new GrantedLeases(shard);
+        leases = new GrantedLeases(shard, listener);
+        lateMembers = new LateMembers(shard, marks, members);
         stepPermits = new GrantedStepPermits(shard);
         feedMonitor = new FeedMonitor(shard);
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
@@ -345,7 +347,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
-                leases.onPeerReport(Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));
+                leases.onPeerReport(sourceGroup, Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));
             case DayClosedDecoder.TEMPLATE_ID ->
                 settlement.onDayClosed(Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset));
             case ExpiredLotsDecoder.TEMPLATE_ID ->
@@ -394,6 +396,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         receiver.completeChanges();
         authority.advanceRollouts();
         monitor.endEntry();
+        lateMembers.endEntry();
     }
 
     /** Updates the pools of the members with new fills or confirmations. Must precede any use of those. */
@@ -425,6 +428,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
         timerNs = Math.min(timerNs, deferrals.getNextDeadlineNs());
         timerNs = Math.min(timerNs, receiver.getExceededLimits().getNextDeadlineNs());
+        timerNs = Math.min(timerNs, lateMembers.getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 
@@ -456,6 +460,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         deficits.writeSnapshot(output);
         commandedMarks.writeSnapshot(output);
         receiver.getExceededLimits().writeSnapshot(output);
+        lateMembers.writeSnapshot(output);
     }
 
     @Override
@@ -486,6 +491,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         deficits.readSnapshot(input);
         commandedMarks.readSnapshot(input);
         receiver.getExceededLimits().readSnapshot(input);
+        lateMembers.readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {

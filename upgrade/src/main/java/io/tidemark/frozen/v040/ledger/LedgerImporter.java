@@ -24,6 +24,7 @@ public final class LedgerImporter {
         getField(ledger, "members", Members.class).writeSnapshot(output, writtenVersions);
         getField(ledger, "corrector", Corrector.class).writeSnapshot(output, writtenVersions);
         getField(ledger, "leases", GrantedLeases.class).writeSnapshot(output);
+        LeaseSections.writeGatewayLiveness(ledger, output);
         getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
         getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
         writeFeeds(getField(ledger, "feeds", EngineFeeds.class), output);
@@ -42,6 +43,7 @@ public final class LedgerImporter {
         // ExceededLimits: no request and no limit. An upgrade cancels no order.
         output.writeLong(0);
         output.writeInt(0);
+        LeaseSections.writeLateMembers(output);
     }
 
     private static void writeFeeds(EngineFeeds feeds, DataOutput output) throws IOException {
