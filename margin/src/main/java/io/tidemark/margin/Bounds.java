@@ -27,6 +27,9 @@ public final class Bounds {
 
     public static final long MAX_ORDER_QUANTITY = 1_000_000_000L;
 
+    /** The largest {@code mark_volume}. It bounds the trades that an engine keeps for each contract. */
+    public static final int MAX_MARK_VOLUME = 2_000;
+
     /** The largest position limit, in weighted lots. */
     public static final long MAX_POSITION_LIMIT = MAX_ORDER_QUANTITY * MAX_WEIGHT;
 

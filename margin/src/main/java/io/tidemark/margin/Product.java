@@ -7,6 +7,8 @@ package io.tidemark.margin;
  * @param memberLimit the default position limit of a member, in weighted lots per side
  * @param groupLimit the default position limit of an account group
  * @param maxOrderQuantity the largest quantity of one order, in lots
+ * @param lead the name of the contract that the operator has designated as the lead, or {@link #NO_LEAD}
+ * @param markVolume the full-size lots that a trade or a quote needs to move a mark
  */
 public record Product(
         String name,
@@ -14,7 +16,12 @@ public record Product(
         long calendarChargeCents,
         long memberLimit,
         long groupLimit,
-        long maxOrderQuantity) {
+        long maxOrderQuantity,
+        String lead,
+        long markVolume) {
+    public static final String NO_LEAD = "";
+    public static final long DEFAULT_MARK_VOLUME = 20;
+
     public Product {
         Bounds.checkIdentifier("product", name);
         Bounds.checkRate("margin_rate", marginRate);
@@ -22,6 +29,26 @@ public record Product(
         Bounds.checkPositionLimit("member_limit", memberLimit);
         Bounds.checkPositionLimit("group_limit", groupLimit);
         Bounds.checkRange("max_order_quantity", maxOrderQuantity, 1, Bounds.MAX_ORDER_QUANTITY);
+        Bounds.checkRange("mark_volume", markVolume, 1, Bounds.MAX_MARK_VOLUME);
+    }
+
+    /** Creates a product with the default lead and mark volume. */
+    public Product(
+            String name,
+            long marginRate,
+            long calendarChargeCents,
+            long memberLimit,
+            long groupLimit,
+            long maxOrderQuantity) {
+        this(
+                name,
+                marginRate,
+                calendarChargeCents,
+                memberLimit,
+                groupLimit,
+                maxOrderQuantity,
+                NO_LEAD,
+                DEFAULT_MARK_VOLUME);
     }
 
     public long getDefaultLimit(LimitScope scope) {
@@ -29,16 +56,28 @@ public record Product(
     }
 
     Product withMarginRate(long rate) {
-        return new Product(name, rate, calendarChargeCents, memberLimit, groupLimit, maxOrderQuantity);
+        return new Product(
+                name, rate, calendarChargeCents, memberLimit, groupLimit, maxOrderQuantity, lead, markVolume);
     }
 
     Product withDefaultLimit(LimitScope scope, long limit) {
         return scope == LimitScope.MEMBER
-                ? new Product(name, marginRate, calendarChargeCents, limit, groupLimit, maxOrderQuantity)
-                : new Product(name, marginRate, calendarChargeCents, memberLimit, limit, maxOrderQuantity);
+                ? new Product(
+                        name, marginRate, calendarChargeCents, limit, groupLimit, maxOrderQuantity, lead, markVolume)
+                : new Product(
+                        name, marginRate, calendarChargeCents, memberLimit, limit, maxOrderQuantity, lead, markVolume);
     }
 
     Product withMaxOrderQuantity(long quantity) {
-        return new Product(name, marginRate, calendarChargeCents, memberLimit, groupLimit, quantity);
+        return new Product(name, marginRate, calendarChargeCents, memberLimit, groupLimit, quantity, lead, markVolume);
+    }
+
+    public Product withMarkTerms(String leadName, long volume) {
+        return new Product(
+                name, marginRate, calendarChargeCents, memberLimit, groupLimit, maxOrderQuantity, leadName, volume);
+    }
+
+    boolean hasDefaultMarkTerms() {
+        return lead.equals(NO_LEAD) && markVolume == DEFAULT_MARK_VOLUME;
     }
 }

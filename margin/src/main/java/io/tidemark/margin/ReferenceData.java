@@ -1,5 +1,6 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
@@ -106,6 +107,23 @@ public final class ReferenceData {
 
     public int requireProduct(CharSequence name) {
         return productNames.requireIndex(name);
+    }
+
+    /** Returns the contract that the operator has designated as the product's lead, or {@link #NOT_FOUND} if none is or it has expired. */
+    public int findDesignatedLead(int product) {
+        int contract = findContract(getProduct(product).lead());
+        return contract == NOT_FOUND || isExpired(contract) ? NOT_FOUND : contract;
+    }
+
+    /** Throws an {@code InvalidInputException} if the product's {@code lead} is not one of its contracts. */
+    public void checkLead(int product) {
+        Product row = getProduct(product);
+        int contract = findContract(row.lead());
+        if (!row.lead().equals(Product.NO_LEAD)
+                && (contract == NOT_FOUND || getContract(contract).product() != product)) {
+            throw new InvalidInputException(
+                    "lead " + Decimals.quote(row.lead()) + " is not a contract of product '" + row.name() + "'");
+        }
     }
 
     public int getContractCount() {

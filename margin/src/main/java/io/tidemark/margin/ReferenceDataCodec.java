@@ -8,17 +8,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The binary form of {@link ReferenceData}. */
 public final class ReferenceDataCodec {
+    /** Data whose products all have the default lead and mark volume keeps this version, and so its digest. */
     private static final int VERSION = 1;
+
+    private static final int MARK_TERMS_VERSION = 2;
 
     private ReferenceDataCodec() {}
 
     /** A snapshot passes {@code opening}, which {@link #read} needs too. It omits those accounts, and has the trading status. */
     public static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output)
             throws IOException {
-        output.writeByte(VERSION);
+        boolean hasMarkTerms = !data.getProducts().stream().allMatch(Product::hasDefaultMarkTerms);
+        output.writeByte(hasMarkTerms ? MARK_TERMS_VERSION : VERSION);
         output.writeInt(data.getProductCount());
         for (Product product : data.getProducts()) {
-            writeProduct(product, output);
+            writeProduct(product, hasMarkTerms, output);
         }
         output.writeInt(data.getContractCount());
         for (Contract contract : data.getContracts()) {
@@ -52,9 +56,12 @@ public final class ReferenceDataCodec {
     }
 
     public static ReferenceData read(@Nullable ReferenceData opening, DataInput input) throws IOException {
-        Snapshots.checkVersion(input, "reference data", VERSION);
+        int version = input.readUnsignedByte();
+        if (version != VERSION && version != MARK_TERMS_VERSION) {
+            throw new IOException("reference data has the unknown version " + version);
+        }
         ReferenceDataBuilder builder = new ReferenceDataBuilder();
-        Snapshots.readEach(input, () -> builder.addProduct(readProduct(input)));
+        Snapshots.readEach(input, () -> builder.addProduct(readProduct(version == MARK_TERMS_VERSION, input)));
         Snapshots.readEach(input, () -> builder.addContract(readContract(input)));
         Snapshots.readEach(input, () -> builder.addMember(new Member(input.readUTF(), input.readLong())));
         builder.gatewayCount = ArrayCodec.readLength(input, Bounds.MAX_GATEWAY_COUNT);
@@ -94,23 +101,28 @@ public final class ReferenceDataCodec {
         return new Spread(input.readInt(), input.readInt(), input.readInt(), input.readInt(), input.readLong());
     }
 
-    static void writeProduct(Product product, DataOutput output) throws IOException {
+    static void writeProduct(Product product, boolean hasMarkTerms, DataOutput output) throws IOException {
         output.writeUTF(product.name());
         output.writeLong(product.marginRate());
         output.writeLong(product.calendarChargeCents());
         output.writeLong(product.memberLimit());
         output.writeLong(product.groupLimit());
         output.writeLong(product.maxOrderQuantity());
+        if (hasMarkTerms) {
+            output.writeUTF(product.lead());
+            output.writeLong(product.markVolume());
+        }
     }
 
-    static Product readProduct(DataInput input) throws IOException {
-        return new Product(
+    static Product readProduct(boolean hasMarkTerms, DataInput input) throws IOException {
+        var product = new Product(
                 input.readUTF(),
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),
                 input.readLong(),
                 input.readLong());
+        return hasMarkTerms ? product.withMarkTerms(input.readUTF(), input.readLong()) : product;
     }
 
     static void writeContract(Contract contract, DataOutput output) throws IOException {

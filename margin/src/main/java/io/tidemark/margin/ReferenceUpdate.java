@@ -117,6 +117,19 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** Designates a contract as the lead of its product. */
+    record SetLead(String contract) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            int product = builder.contracts
+                    .get(builder.contractNames.requireIndex(contract))
+                    .product();
+            builder.updateProduct(
+                    builder.products.get(product).name(),
+                    current -> current.withMarkTerms(contract, current.markVolume()));
+        }
+    }
+
     /** Halts or resumes one product. */
     record SetProductHalt(String product, boolean isHalted) implements ContractUpdate {
         @Override

@@ -9,6 +9,7 @@ import io.tidemark.margin.ReferenceUpdate.DailyPrices;
 import io.tidemark.margin.ReferenceUpdate.ExpireContract;
 import io.tidemark.margin.ReferenceUpdate.SetDailyPrices;
 import io.tidemark.margin.ReferenceUpdate.SetDefaultLimit;
+import io.tidemark.margin.ReferenceUpdate.SetLead;
 import io.tidemark.margin.ReferenceUpdate.SetLimitOverride;
 import io.tidemark.margin.ReferenceUpdate.SetMarginRate;
 import io.tidemark.margin.ReferenceUpdate.SetMarketHalt;
@@ -42,6 +43,8 @@ final class ReferenceUpdateCodec {
     private static final int ADD_PRODUCT = 13;
     private static final int ADD_CONTRACT = 14;
     private static final int ADD_SPREAD = 15;
+    private static final int ADD_PRODUCT_WITH_MARK_TERMS = 30;
+    private static final int SET_LEAD = 31;
 
     private ReferenceUpdateCodec() {}
 
@@ -95,8 +98,12 @@ final class ReferenceUpdateCodec {
             output.writeByte(EXPIRE_CONTRACT);
             output.writeUTF(update.contract());
         } else if (source instanceof AddProduct update) {
-            output.writeByte(ADD_PRODUCT);
-            ReferenceDataCodec.writeProduct(update.product(), output);
+            boolean hasMarkTerms = !update.product().hasDefaultMarkTerms();
+            output.writeByte(hasMarkTerms ? ADD_PRODUCT_WITH_MARK_TERMS : ADD_PRODUCT);
+            ReferenceDataCodec.writeProduct(update.product(), hasMarkTerms, output);
+        } else if (source instanceof SetLead update) {
+            output.writeByte(SET_LEAD);
+            output.writeUTF(update.contract());
         } else if (source instanceof AddContract update) {
             output.writeByte(ADD_CONTRACT);
             ReferenceDataCodec.writeContract(update.contract(), output);
@@ -127,7 +134,9 @@ final class ReferenceUpdateCodec {
             case SET_MARKET_HALT -> new SetMarketHalt(input.readBoolean());
             case SET_PRICE_LIMITS -> new SetPriceLimits(input.readUTF(), input.readLong(), input.readLong());
             case EXPIRE_CONTRACT -> new ExpireContract(input.readUTF());
-            case ADD_PRODUCT -> new AddProduct(ReferenceDataCodec.readProduct(input));
+            case ADD_PRODUCT, ADD_PRODUCT_WITH_MARK_TERMS ->
+                new AddProduct(ReferenceDataCodec.readProduct(type == ADD_PRODUCT_WITH_MARK_TERMS, input));
+            case SET_LEAD -> new SetLead(input.readUTF());
             case ADD_CONTRACT -> new AddContract(ReferenceDataCodec.readContract(input));
             case ADD_SPREAD -> new AddSpread(ReferenceDataCodec.readSpread(input));
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));

@@ -15,8 +15,10 @@ public enum ExchangeFile {
     LIMITS("scope,id,product,limit"),
     SPREADS("product_a,ratio_a,product_b,ratio_b,credit_rate");
 
-    /** The optional column of {@link #PRODUCTS}. */
+    // The optional columns of PRODUCTS.
     static final String MAX_ORDER_QUANTITY = "max_order_quantity";
+    static final String LEAD = "lead";
+    static final String MARK_VOLUME = "mark_volume";
 
     private final String header;
 

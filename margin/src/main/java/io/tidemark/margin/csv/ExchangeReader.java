@@ -70,6 +70,7 @@ public final class ExchangeReader {
         readFile(ExchangeFile.POSITIONS, csv -> readPositions(csv, referenceData, positions));
         Exchange exchange = new Exchange(referenceData, positions.build());
         checkEquity(exchange);
+        checkLeads(referenceData);
         checkNoTotalProduct(referenceData);
         checkNoTotalMember(referenceData);
         return exchange;
@@ -104,6 +105,8 @@ public final class ExchangeReader {
         Column memberLimit = csv.getColumn("member_limit");
         Column groupLimit = csv.getColumn("group_limit");
         Column maxQuantity = csv.getColumn(ExchangeFile.MAX_ORDER_QUANTITY);
+        Column lead = csv.getColumn(ExchangeFile.LEAD);
+        Column markVolume = csv.getColumn(ExchangeFile.MARK_VOLUME);
         csv.forEachRow(() -> {
             productLineNumbers.add(csv.getLineNumber());
             builder.addProduct(new Product(
@@ -112,7 +115,9 @@ public final class ExchangeReader {
                     calendarCharge.getMoney(),
                     memberLimit.getLong(),
                     groupLimit.getLong(),
-                    maxQuantity.isEmpty() ? Bounds.MAX_ORDER_QUANTITY : maxQuantity.getLong()));
+                    maxQuantity.isEmpty() ? Bounds.MAX_ORDER_QUANTITY : maxQuantity.getLong(),
+                    lead.getString(),
+                    markVolume.isEmpty() ? Product.DEFAULT_MARK_VOLUME : markVolume.getLong()));
         });
     }
 
@@ -216,6 +221,19 @@ public final class ExchangeReader {
     private void checkNotEmpty(ExchangeFile file, int rowCount) {
         if (rowCount == 0) {
             throw new InvalidInputException(file.getPath(directory) + ": at least one data row is required");
+        }
+    }
+
+    private void checkLeads(ReferenceData data) {
+        for (int index = 0; index < data.getProductCount(); index++) {
+            try {
+                data.checkLead(index);
+            } catch (InvalidInputException error) {
+                throw CsvReader.createError(
+                        ExchangeFile.PRODUCTS.getPath(directory),
+                        productLineNumbers.get(index),
+                        String.valueOf(error.getMessage()));
+            }
         }
     }
 

@@ -27,7 +27,7 @@ public final class ExchangeWriter {
         for (ExchangeFile file : ExchangeFile.values()) {
             List<String> columns = new ArrayList<>(file.getColumns());
             if (file == ExchangeFile.PRODUCTS) {
-                columns.add(ExchangeFile.MAX_ORDER_QUANTITY);
+                columns.addAll(List.of(ExchangeFile.MAX_ORDER_QUANTITY, ExchangeFile.LEAD, ExchangeFile.MARK_VOLUME));
             }
             try (CsvWriter csv = CsvWriter.create(file.getPath(directory), columns)) {
                 switch (file) {
@@ -51,6 +51,8 @@ public final class ExchangeWriter {
                     .addLong(product.memberLimit())
                     .addLong(product.groupLimit())
                     .addLong(product.maxOrderQuantity())
+                    .addText(product.lead())
+                    .addLong(product.markVolume())
                     .endRow();
         }
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.Product;
+import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.Spread;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
@@ -59,6 +61,39 @@ class ExchangeReaderTest {
         assertThat(exchange.referenceData().getEngineCount()).isEqualTo(4);
         assertThat(exchange.referenceData().getSpreads()).containsExactly(new Spread(0, 2, 1, 1, 5_500));
         assertThat(copy.resolve("actual")).hasSameBinaryContentAs(directory.resolve("expected"));
+    }
+
+    @Test
+    void leadAndMarkVolumeSurviveBothFileFormats(@TempDir Path copy) throws IOException {
+        writeMarkTerms("C,50", ",");
+        ExchangeWriter.write(ExchangeReader.read(directory), copy);
+        ExchangeReader.read(copy).writeBinaryFile(copy.resolve("exchange.bin"));
+
+        ReferenceData data =
+                Exchange.readBinaryFile(copy.resolve("exchange.bin")).referenceData();
+        assertThat(data.getProducts()).extracting(Product::markVolume).containsExactly(50L, 20L);
+        assertThat(data.findDesignatedLead(0)).isZero();
+        assertThat(data.findDesignatedLead(1)).isEqualTo(ReferenceData.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            D,20 | ,20  | products.csv:2: lead 'D' is not a contract of product 'P'
+            C,20 | C,20 | products.csv:3: lead 'C' is not a contract of product 'Q'
+            C,0  | ,20  | products.csv:2: mark_volume 0 must be between 1 and 2000
+            """)
+    void refusesAnInvalidLeadOrMarkVolume(String firstTerms, String secondTerms, String expectedError)
+            throws IOException {
+        writeMarkTerms(firstTerms, secondTerms);
+
+        assertThatThrownBy(() -> ExchangeReader.read(directory)).hasMessageEndingWith(expectedError);
+    }
+
+    private void writeMarkTerms(String firstTerms, String secondTerms) throws IOException {
+        Files.writeString(
+                directory.resolve("products.csv"),
+                "product,margin_rate,calendar_charge,member_limit,group_limit,lead,mark_volume\nP,0.02,5,100,50,%s\nQ,0.1,0,9,9,%s\n"
+                        .formatted(firstTerms, secondTerms));
     }
 
     @Test
