@@ -1,7 +1,7 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <!-- Messages on the channels between groups. Template ids start at 100, so they are unique across both schemas. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
-                   package="io.tidemark.protocol.wire" id="2" version="4" byteOrder="littleEndian">
+                   package="io.tidemark.protocol.wire" id="2" version="5" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
 
   <!-- Gateway to engine: an order. It is accepted already if gatewayQuantity covers it. Otherwise a LotsReserved or
@@ -413,6 +413,86 @@
     <field name="impliedPrice" id="8" type="int64" sinceVersion="4" description="By the lead's mark, at the time of an operator's mark. Otherwise the price"/>
     <field name="revision" id="9" type="int32" sinceVersion="4" description="Counts the computations of impliedPrice. It is 0 unless an operator set the mark"/>
     <field name="basis" id="10" type="int64" sinceVersion="4" description="The part of the distance between price and impliedPrice that is the lead's basis"/>
+  </sbe:message>
+
+  <!-- An owner to every gateway and shard: the contracts of its products that have changed since its previous price set. -->
+  <sbe:message name="PriceSet" id="500" sinceVersion="5">
+    <field name="number" id="1" type="int64" description="Counts the owner's price sets, from 1"/>
+    <field name="wallTimeUs" id="2" type="int64" description="Of the log entry at the owner, for metrics"/>
+    <field name="closedDay" id="3" type="int32" description="The last trading day that the owner has closed"/>
+    <field name="fromOperator" id="4" type="Flag" description="An operator's mark or a settlement caused it"/>
+    <field name="complete" id="5" type="Flag" description="FALSE if a further message of this price set follows at once"/>
+    <group name="contracts" id="6" dimensionType="GroupSize">
+      <field name="mark" id="7" type="int64"/>
+      <field name="low" id="8" type="int64" description="With high, the range of prices since the contract's confirmation or settlement"/>
+      <field name="high" id="9" type="int64"/>
+      <field name="lowerBound" id="10" type="int64" description="With upperBound, the day's widest limits, or an operator's mark beyond them"/>
+      <field name="upperBound" id="11" type="int64"/>
+      <field name="contract" id="12" type="int32"/>
+      <field name="lead" id="13" type="Flag"/>
+      <field name="idleLead" id="14" type="Flag" description="It is the lead, and only other contracts have traded for a while"/>
+    </group>
+  </sbe:message>
+
+  <!-- Gateway or shard to engine, with at most one unanswered. A shard's response waits for polls that follow the probe. -->
+  <sbe:message name="PriceProbe" id="501" sinceVersion="5"/>
+
+  <!-- The response to a PriceProbe, behind the price sets that contain the reports of these polls. -->
+  <sbe:message name="PollAges" id="502" sinceVersion="5">
+    <group name="engines" id="1" dimensionType="GroupSize">
+      <field name="ageNs" id="2" type="int64" description="From the last answered poll of the engine to the probe's arrival, or 0 if the poll was later"/>
+      <field name="engine" id="3" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <!-- An owner to every shard: the preceding price sets reflect the engine's first eventCount trades and operators' marks. -->
+  <sbe:message name="PriceProgress" id="503" sinceVersion="5">
+    <field name="eventCount" id="1" type="int64"/>
+    <field name="engine" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- Engine to every shard, among the fills: an operator has confirmed the contract's earlier fills. -->
+  <sbe:message name="MarkConfirmation" id="504" sinceVersion="5">
+    <field name="contract" id="1" type="int32"/>
+  </sbe:message>
+
+  <!-- To the owner of the contract's product: an operator's mark, from shard 0 or from the engine that received it. -->
+  <sbe:message name="OperatorMark" id="505" sinceVersion="5">
+    <field name="price" id="1" type="int64"/>
+    <field name="contract" id="2" type="int32"/>
+    <field name="closedDay" id="3" type="int32" description="From an engine, the last trading day that it has closed. Shard 0 sends -1"/>
+    <field name="wholeProduct" id="4" type="Flag"/>
+  </sbe:message>
+
+  <!-- Shard 0 to an owner: an operator confirms the current marks. -->
+  <sbe:message name="ConfirmMarks" id="506" sinceVersion="5">
+    <field name="product" id="1" type="int32" description="-1 for all of the owner's products"/>
+  </sbe:message>
+
+  <!-- An owner to the contract's engine, which sends a MarkConfirmation. -->
+  <sbe:message name="ConfirmContract" id="507" sinceVersion="5">
+    <field name="contract" id="1" type="int32"/>
+    <field name="discardsEvidence" id="2" type="Flag" description="The contract's earlier trades and orders no longer count toward its mark"/>
+  </sbe:message>
+
+  <!-- An owner to another engine of its products, with at most one unanswered. -->
+  <sbe:message name="Poll" id="508" sinceVersion="5"/>
+
+  <!-- Precedes a PollResponse, for each of the owner's contracts that has new trades or other values than in its last report. -->
+  <sbe:message name="ContractReport" id="509" sinceVersion="5">
+    <field name="bid" id="1" type="int64" description="At the depth of the mark volume, or the minimum value plus 1"/>
+    <field name="offer" id="2" type="int64" description="At the depth of the mark volume, or the maximum value"/>
+    <field name="settledOpenInterest" id="3" type="int64"/>
+    <field name="contract" id="4" type="int32"/>
+    <group name="trades" id="5" dimensionType="GroupSize">
+      <field name="price" id="6" type="int64"/>
+      <field name="quantity" id="7" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <sbe:message name="PollResponse" id="510" sinceVersion="5">
+    <field name="eventCount" id="1" type="int64" description="The sender's trades and operators' marks so far"/>
+    <field name="closedDay" id="2" type="int32"/>
   </sbe:message>
 
   <!-- Shard 0 to engine: the mark of one contract by an operator's command. -->

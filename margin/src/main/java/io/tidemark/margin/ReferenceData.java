@@ -39,6 +39,7 @@ public final class ReferenceData {
     private final Long2LongHashMap limitsByKey = new Long2LongHashMap(NO_OVERRIDE);
     private final MarginTerms[] marginTerms;
     private final Reason[] refusals;
+    private final int[] ownerEngines;
     private final int gatewayCount;
     private final int engineCount;
 
@@ -57,6 +58,11 @@ public final class ReferenceData {
         portfolioTerms = new PortfolioTerms(products, contracts, spreads);
         tradingStatus = builder.tradingStatus.copy();
         refusals = tradingStatus.listRefusals(contracts);
+        ownerEngines = new int[products.size()];
+        for (int contract = contracts.size() - 1; contract >= 0; contract--) {
+            ownerEngines[contracts.get(contract).product()] =
+                    contracts.get(contract).engine();
+        }
         gatewayCount = builder.gatewayCount;
         engineCount = builder.engineCount;
     }
@@ -103,6 +109,11 @@ public final class ReferenceData {
 
     public List<Product> getProducts() {
         return products;
+    }
+
+    /** Returns the engine that computes the product's marks: that of its first contract, or 0 while it has none. */
+    public int getOwnerEngine(int product) {
+        return ownerEngines[product];
     }
 
     public int requireProduct(CharSequence name) {
