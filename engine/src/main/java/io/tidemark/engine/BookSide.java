@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bids or the offers of one contract, in price-time priority. Levels sit in a sorted array with the best price last,
@@ -47,6 +48,16 @@ final class BookSide {
     /** Returns the slot of the order with the highest priority, or {@code NO_SLOT} if no order has at least {@code minRank}. */
     int findBestSlot(long minRank) {
         return bestRank >= minRank && levelCount > 0 ? levels[levelCount - 1].firstSlot : BookOrderPool.NO_SLOT;
+    }
+
+    /** Returns the level that has {@code depth} better ones, of which the worst has {@code previousRank}, or null. */
+    @Nullable
+    PriceLevel findLevel(int depth, long previousRank) {
+        if (depth < levelCount) {
+            return levels[levelCount - 1 - depth];
+        }
+        Map.Entry<Long, PriceLevel> next = deepLevels.isEmpty() ? null : deepLevels.lowerEntry(previousRank);
+        return next == null ? null : next.getValue();
     }
 
     /** Returns the level at the price of {@code order}. If it is new, the caller must append the order. */

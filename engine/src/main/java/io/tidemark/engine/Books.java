@@ -91,6 +91,10 @@ final class Books {
         return sides[toSideIndex(contract, !isBuy)].findBestSlot(BookSide.toRank(!isBuy, price));
     }
 
+    BookSide getSide(int contract, boolean isBuy) {
+        return sides[toSideIndex(contract, isBuy)];
+    }
+
     /** For prefetching: returns the level that {@link #addOrder} will try first, which may be that of another price. */
     PriceLevel getCachedLevel(int contract, boolean isBuy, long price) {
         return cachedLevels[toCacheIndex(toSideIndex(contract, isBuy), price)];

@@ -23,7 +23,7 @@ final class DayCloser {
     private final int engine;
     private final ExchangeSettings settings;
     private final BulkCancels cancels;
-    private final MarkPublisher marks;
+    private final EngineMarks marks;
     private final Reporter reporter;
     private final int[] closedDaysByGateway;
     private final Outbox outbox;
@@ -38,7 +38,7 @@ final class DayCloser {
             int gatewayCount,
             ExchangeSettings settings,
             BulkCancels cancels,
-            MarkPublisher marks,
+            EngineMarks marks,
             Reporter reporter,
             BitSet unpricedContracts,
             Outbox outbox) {
@@ -60,7 +60,7 @@ final class DayCloser {
         unpricedContracts.or(BitSet.valueOf(bits));
         ReferenceData data = settings.getReferenceData();
         String objection = unpricedContracts.stream()
-                .filter(contract -> contract < data.getContractCount() && marks.getOpenInterest(contract) > 0)
+                .filter(contract -> contract < data.getContractCount() && marks.reporter.getOpenInterest(contract) > 0)
                 .filter(contract -> data.getContract(contract).engine() == engine)
                 .mapToObj(contract -> data.getContract(contract).describeMissingPrice())
                 .findFirst()
@@ -69,24 +69,15 @@ final class DayCloser {
         outbox.send(sourceGroup, new UnsafeBuffer(verdict), 0, verdict.length);
     }
 
-    /** Expires all orders. {@link #completeClose} follows the last cancel. */
+    /** Sets the marks to the settlement prices and expires all orders. {@link #completeClose} follows the last cancel. */
     void closeDay(int tradingDay) {
         closedDay = tradingDay;
-        marks.setClosedDay(closedDay);
+        marks.beginDay(closedDay);
         cancels.expireOrders(tradingDay);
     }
 
-    /** Marks the contracts at their settlement prices, which are already in the reference data. */
     void completeClose(int tradingDay) {
-        marks.beginDay();
         unpricedContracts.clear();
-        List<Contract> contracts = settings.getReferenceData().getContracts();
-        for (int contract = 0; contract < contracts.size(); contract++) {
-            if (contracts.get(contract).engine() == engine) {
-                marks.recordSettlementPrice(contract, contracts.get(contract).settlementPrice());
-            }
-        }
-        marks.sendAllToShards();
         reporter.sendDayClosed(tradingDay);
     }
 
@@ -109,7 +100,6 @@ final class DayCloser {
 
     void readSnapshot(DataInput input) throws IOException {
         closedDay = input.readInt();
-        marks.setClosedDay(closedDay);
         for (int gateway = 0; gateway < closedDaysByGateway.length; gateway++) {
             closedDaysByGateway[gateway] = input.readInt();
         }

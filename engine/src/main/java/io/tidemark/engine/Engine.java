@@ -1,5 +1,7 @@
 package io.tidemark.engine;
 
+import java.util.BitSet;
+import io.tidemark.protocol.wire.FeedProgressEncoder;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.DemandReporter;
@@ -92,7 +94,7 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The state machine of one matching engine: the authority on the fills and the marks of its contracts. */
+/** The state machine of one matching engine: the authority on the fills of its contracts, and on the marks of the products that it owns. */
 public final class Engine implements StateMachine, PeerWatcher, GroupView.EngineView {
     // Growth pauses trading, so the engines together start with room for this many orders of each account.
     private static final int INITIAL_ORDERS_PER_ACCOUNT = 4;
@@ -106,7 +108,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final BookOrderTable orders;
     private final BookOrderPrefetcher prefetcher;
     private final Reporter reporter;
-    private final MarkPublisher marks;
+    private final EngineMarks marks;
     private final EngineLots lots;
     private final LotReservations reservations;
     private final Matcher matcher;
@@ -119,14 +121,13 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final MarkRequests requests;
     private final int[] firstUnfencedEpoch;
     private final Uptime uptime = new Uptime();
-    private final EarlyMessages earlyMarks = new EarlyMessages();
 
     private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
     private final RemoveOrderDecoder removeDecoder = new RemoveOrderDecoder();
     private final ForwardedCancelDecoder cancelDecoder = new ForwardedCancelDecoder();
     private final AmendOrderDecoder amendDecoder = new AmendOrderDecoder();
     private final FenceDecoder fenceDecoder = new FenceDecoder();
-    private final SetMarkDecoder setMarkDecoder = new SetMarkDecoder();
+    private final FeedProgressEncoder progressEncoder = new FeedProgressEncoder();
     private long nowNs;
 
     public Engine(
@@ -149,8 +150,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         var books = new Books(pool, exchange.referenceData().getContractCount());
         prefetcher = new BookOrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);
-        marks = new MarkPublisher(index, layout, exchange, settings::getReferenceData, outbox, writer);
-        this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
         var deferredOrders = new DeferredOrders(settings, pool);
         lots = new EngineLots(
                 settings, pool, deferredOrders, holder, new DemandReporter(layout, opening, holder, outbox));
@@ -163,6 +162,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 writer,
                 group -> outbox.isResponsive(group) && !isLost(group));
         selected = new SelectedOrders(settings, firstUnfencedEpoch);
+        var suspendedContracts = new BitSet();
+        var depths = new BookDepths(pool, books, selected);
+        marks = new EngineMarks(index, layout, exchange, orders, depths, suspendedContracts, outbox, writer);
+        this.requests = new MarkRequests(index, layout, this::getReferenceData, marks, writer, listener);
         matcher = new Matcher(
                 index,
                 exchange.referenceData(),
@@ -176,12 +179,13 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 holder,
                 lots,
                 reporter,
-                marks);
+                marks.reporter,
+                suspendedContracts);
         holder.setDeadlineExtender(claimId -> claimId < 0 ? 0 : matcher.extendDeadline(Math.toIntExact(claimId)));
         limitCheck = new LimitCheck(lots, deferredOrders, holder, matcher, reporter);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
         dayCloser = new DayCloser(
-                index, layout.gatewayCount(), settings, cancels, marks, reporter, matcher.suspendedContracts, outbox);
+                index, layout.gatewayCount(), settings, cancels, marks, reporter, suspendedContracts, outbox);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
     }
 
@@ -250,7 +254,12 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         pacer.beginEntry(logTimeNs);
         lots.beginEntry(logTimeNs);
         reporter.beginEntry(wallTimeUs);
-        marks.beginEntry(wallTimeUs);
+        marks.beginEntry(logTimeNs, wallTimeUs);
+    }
+
+    @Override
+    public void limitOmittedTime(long maxOmittedNs) {
+        marks.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
@@ -261,6 +270,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     @Override
     public void onLeaderChange() {
         uptime.onLeaderChange();
+        marks.onLeaderChange();
     }
 
     @Override
@@ -281,16 +291,13 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
-            case EngineLostDecoder.TEMPLATE_ID -> marks.onPeerLoss();
             default -> requests.onCommand(buffer, offset, length);
         }
     }
 
     @Override
     public byte @Nullable [] encodeLossCommand(int group) {
-        return marks.isPeerGroup(group)
-                ? Messages.encode(new EngineLostEncoder(), lost -> lost.engine(layout.getIndexInRole(group)))
-                : directCancels.encodeLossCommand(group);
+        return directCancels.encodeLossCommand(group);
     }
 
     @Override
@@ -336,40 +343,18 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case CancelNoticeAckDecoder.TEMPLATE_ID ->
                 directCancels.onNoticeAcknowledged(
                         sourceGroup, Messages.wrapDecoder(new CancelNoticeAckDecoder(), buffer, offset));
-            case MarkTradeDecoder.TEMPLATE_ID, LeadTradeDecoder.TEMPLATE_ID, OpenInterestLevelDecoder.TEMPLATE_ID ->
-                marks.onRemoteTrade(buffer, offset);
-            case OpenInterestDecoder.TEMPLATE_ID -> {
-                int contract = Messages.wrapDecoder(new OpenInterestDecoder(), buffer, offset)
-                        .contract();
-                if (!deferIfUnlisted(contract, sourceGroup, buffer, offset)) {
-                    marks.onRemoteTrade(buffer, offset);
-                }
-            }
-            case MarkAnchorDecoder.TEMPLATE_ID -> {
-                if (!deferIfUnlisted(
-                        Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset)
-                                .contract(),
-                        sourceGroup,
-                        buffer,
-                        offset)) {
-                    marks.onRemoteAnchor(buffer, offset);
-                }
-            }
-            case CarriedLotsDecoder.TEMPLATE_ID -> {
-                // The recount after the upgrade replaces it.
-            }
-            case PositionTotalDecoder.TEMPLATE_ID ->
-                marks.onPositionTotal(Messages.wrapDecoder(new PositionTotalDecoder(), buffer, offset));
             case UnpricedContractsDecoder.TEMPLATE_ID ->
                 dayCloser.onUnpricedContracts(
                         sourceGroup, Messages.wrapDecoder(new UnpricedContractsDecoder(), buffer, offset));
-            case MarkProbeDecoder.TEMPLATE_ID -> marks.onMarkProbe(sourceGroup, buffer, offset);
-            case MarkSyncDecoder.TEMPLATE_ID -> marks.onMarkSync(sourceGroup, buffer, offset);
-            case FeedProbeDecoder.TEMPLATE_ID -> marks.onProbe(sourceGroup);
-            case MarkPublicationRequestDecoder.TEMPLATE_ID -> marks.advancePublication(nowNs);
+            case FeedProbeDecoder.TEMPLATE_ID ->
+                writer.send(sourceGroup, writer.begin(progressEncoder).markCount(0).probeResponse(Flag.TRUE));
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
-            default -> onChangeMessage(sourceGroup, buffer, offset);
+            default -> {
+                if (!marks.tryApplyMessage(sourceGroup, buffer, offset)) {
+                    onChangeMessage(sourceGroup, buffer, offset);
+                }
+            }
         }
     }
 
@@ -386,7 +371,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         do {
             holder.endEntry();
         } while (matcher.resumeDeferredOrders());
-        marks.endEntry(nowNs);
+        marks.endEntry();
     }
 
     @Override
@@ -407,7 +392,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         requests.writeSnapshot(output);
         holder.writeSnapshot(output);
         marks.writeSnapshot(output);
-        earlyMarks.writeSnapshot(output);
         reporter.writeSnapshot(output);
         pacer.writeSnapshot(output);
         selected.scan.writeSnapshot(output);
@@ -431,8 +415,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         dayCloser.readSnapshot(input);
         requests.readSnapshot(input);
         holder.readSnapshot(input);
-        marks.readSnapshot(input);
-        earlyMarks.readSnapshot(input);
+        marks.readSnapshot(input, settings.getReferenceData());
         reporter.readSnapshot(input);
         pacer.readSnapshot(input);
         selected.scan.readSnapshot(input);
@@ -484,7 +467,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     @Override
     public List<FeedPosition> listFeedPositions() {
         return IntStream.range(0, layout.shardCount())
-                .mapToObj(shard -> new FeedPosition(reporter.getFillCount(shard), marks.getMarkCount()))
+                .mapToObj(shard -> new FeedPosition(reporter.getFillCount(shard), marks.reporter.getEventCount()))
                 .toList();
     }
 
@@ -498,8 +481,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 if (updates.stream().anyMatch(ReferenceUpdate.SetMarginRate.class::isInstance)) {
                     cancels.anticipateTopUps();
                 }
-                marks.onReferenceChange(updates, ExchangeSettings.decodeLimitVersion(buffer, offset));
-                earlyMarks.releaseMessages(getReferenceData().getContractCount(), this::dispatchMessage);
+                marks.onReferenceChange(getReferenceData(), updates);
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 OrderSelection selection = settings.applyKillSwitch(buffer, offset);
@@ -510,19 +492,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case TokenStatusDecoder.TEMPLATE_ID ->
                 settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
-            case CommandMarkDecoder.TEMPLATE_ID -> {
-                CommandMarkDecoder mark = Messages.wrapDecoder(new CommandMarkDecoder(), buffer, offset);
-                if (!deferIfUnlisted(mark.contract(), sourceGroup, buffer, offset)) {
-                    marks.onCommandMark(mark);
-                }
-            }
-            case SetMarkDecoder.TEMPLATE_ID -> {
-                // Shard 0 of an earlier release sent it.
-                SetMarkDecoder mark = Messages.wrapDecoder(setMarkDecoder, buffer, offset);
-                if (!deferIfUnlisted(mark.contract(), sourceGroup, buffer, offset)) {
-                    marks.recordOperatorMark(mark.contract(), mark.price());
-                }
-            }
             case CloseDayDecoder.TEMPLATE_ID ->
                 dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
                         .tradingDay());
@@ -531,21 +500,15 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         sourceGroup,
                         Messages.wrapDecoder(new DayClosedDecoder(), buffer, offset)
                                 .tradingDay());
-            case ChangeEndDecoder.TEMPLATE_ID ->
+            case ChangeEndDecoder.TEMPLATE_ID -> {
+                marks.publishChanges();
                 cancels.acknowledgeChange(
                         sourceGroup,
                         Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)
                                 .changeNumber());
+            }
             default -> throw Invariant.createViolation("an engine cannot handle template " + templateId);
         }
-    }
-
-    private boolean deferIfUnlisted(int contract, int sourceGroup, DirectBuffer buffer, int offset) {
-        boolean isUnlisted = contract >= getReferenceData().getContractCount();
-        if (isUnlisted) {
-            earlyMarks.addMessage(contract, sourceGroup, buffer, offset);
-        }
-        return isUnlisted;
     }
 
     private void onPlace(int gateway, PlaceOrderDecoder message) {

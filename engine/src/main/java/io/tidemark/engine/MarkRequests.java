@@ -27,7 +27,7 @@ final class MarkRequests {
     private final int engineIndex;
     private final int historyGroup;
     private final Supplier<ReferenceData> referenceData;
-    private final MarkPublisher marks;
+    private final EngineMarks marks;
     private final MessageWriter writer;
     private final EngineListener listener;
 
@@ -38,7 +38,7 @@ final class MarkRequests {
             int engineIndex,
             GroupLayout layout,
             Supplier<ReferenceData> referenceData,
-            MarkPublisher marks,
+            EngineMarks marks,
             MessageWriter writer,
             EngineListener listener) {
         this.engineIndex = engineIndex;
@@ -109,7 +109,7 @@ final class MarkRequests {
                 && !contracts.get(contract).isWithinDailyLimits(price)) {
             return Reason.PRICE_LIMIT;
         }
-        marks.recordOperatorMark(contract, price);
+        marks.submitMark(contract, price);
         writer.send(
                 historyGroup,
                 writer.begin(new MarkChangeEncoder())

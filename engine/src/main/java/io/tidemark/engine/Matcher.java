@@ -43,7 +43,7 @@ final class Matcher {
     private final Holder holder;
     private final EngineLots lots;
     private final Reporter reporter;
-    private final MarkPublisher marks;
+    private final MarkReporter marks;
     private final Books books;
     private final WaitingOrders waitingOrders;
     private final HeldOrders heldOrders;
@@ -52,7 +52,7 @@ final class Matcher {
     private final StepPacer pacer;
     private final int guaranteedMakerCount;
     /** Set and restored by the {@link DayCloser}. */
-    final BitSet suspendedContracts = new BitSet();
+    private final BitSet suspendedContracts;
 
     private ReferenceData referenceData;
     private long tradeCount;
@@ -77,7 +77,8 @@ final class Matcher {
             Holder holder,
             EngineLots lots,
             Reporter reporter,
-            MarkPublisher marks) {
+            MarkReporter marks,
+ BitSet suspendedContracts) {
         this.engine = engine;
         this.engineCount = referenceData.getEngineCount();
         this.referenceData = referenceData;
@@ -86,6 +87,7 @@ final class Matcher {
         this.lots = lots;
         this.reporter = reporter;
         this.marks = marks;
+        this.suspendedContracts = suspendedContracts;
         this.books = books;
         this.waitingOrders = waitingOrders;
         this.heldOrders = heldOrders;
@@ -404,7 +406,7 @@ final class Matcher {
         lots.spendLots(taker, quantity);
         reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin);
         reporter.reportFill(referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin);
-        marks.recordTrade(maker, taker, quantity, lotMargin);
+        marks.recordTrade(maker, taker, quantity);
         if (maker.getOpenQuantity() == 0) {
             books.removeOrder(maker);
             retireOrder(maker);

@@ -95,7 +95,7 @@ public record Contract(
                 name, product, engine, multiplier, tickSize, settlementPrice, lowerLimit, upperLimit, cents, weight);
     }
 
-    Contract withPrices(long settlement, long lower, long upper) {
+    public Contract withPrices(long settlement, long lower, long upper) {
         return new Contract(
                 name, product, engine, multiplier, tickSize, settlement, lower, upper, minMarginCents, weight);
     }

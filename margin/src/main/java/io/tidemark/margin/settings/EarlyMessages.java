@@ -38,12 +38,12 @@ public final class EarlyMessages {
                 message);
     }
 
-    /** Passes on the messages of the first {@code contractCount} contracts. */
+    /** Passes on the messages of the first {@code contractCount} contracts. The handler may add them again. */
     public void releaseMessages(int contractCount, Handler handler) {
-        while (!messages.isEmpty() && messages.firstKey() >>> CONTRACT_SHIFT < contractCount) {
-            Map.Entry<Long, byte[]> entry = messages.pollFirstEntry();
-            handler.onMessage(entry.getKey().shortValue(), new UnsafeBuffer(entry.getValue()), 0);
-        }
+        Map<Long, byte[]> known = messages.headMap((long) contractCount << CONTRACT_SHIFT);
+        Map<Long, byte[]> released = new TreeMap<>(known);
+        known.clear();
+        released.forEach((key, message) -> handler.onMessage(key.shortValue(), new UnsafeBuffer(message), 0));
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {

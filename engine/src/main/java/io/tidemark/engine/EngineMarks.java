@@ -1,0 +1,299 @@
+package io.tidemark.engine;
+
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.margin.prices.MarkTable;
+import io.tidemark.margin.prices.PriceProbes;
+import io.tidemark.margin.settings.EarlyMessages;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.ConfirmContractDecoder;
+import io.tidemark.protocol.wire.ConfirmContractEncoder;
+import io.tidemark.protocol.wire.ConfirmMarksDecoder;
+import io.tidemark.protocol.wire.ContractReportDecoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.OperatorMarkDecoder;
+import io.tidemark.protocol.wire.OperatorMarkEncoder;
+import io.tidemark.protocol.wire.PollDecoder;
+import io.tidemark.protocol.wire.PollResponseDecoder;
+import io.tidemark.protocol.wire.PositionTotalDecoder;
+import io.tidemark.protocol.wire.PriceProbeDecoder;
+import io.tidemark.replication.Outbox;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+
+/** The engine's part in marks. It dispatches their messages, and applies operators' marks and settlements to the products that it owns. */
+final class EngineMarks {
+    /** The {@code closedDay} of a mark from shard 0, whose channel orders it among the settlements. */
+    static final int CURRENT_DAY = -1;
+
+    final MarkReporter reporter;
+
+    private final int engine;
+    private final GroupLayout layout;
+    private final MessageWriter writer;
+    private final MarkTable table;
+    private final MarkPoller poller;
+    private final PricePublisher publisher;
+    private final PendingProbes probes;
+    private final PreviousMarks previousMarks = new PreviousMarks();
+    private final EarlyMessages earlyMessages = new EarlyMessages();
+    private ReferenceData referenceData;
+    private int closedDay;
+
+    /** Set only between the restore of an upgrade and the entry that follows it at once, so it is not in snapshots. */
+    private boolean isUpgraded;
+
+    // Of the current entry.
+    private long nowNs;
+    private long omittedNs;
+    private boolean hasChanges;
+    private boolean hasOperatorMark;
+
+    EngineMarks(
+            int engine,
+            GroupLayout layout,
+            Exchange exchange,
+            BookOrderTable orders,
+            BookDepths depths,
+            BitSet suspendedContracts,
+            Outbox outbox,
+            MessageWriter writer) {
+        this.engine = engine;
+        this.layout = layout;
+        this.writer = writer;
+        referenceData = exchange.referenceData();
+        long[] openInterests = exchange.computeOpenInterests();
+        table = new MarkTable(referenceData, openInterests, owner -> owner == engine);
+        reporter = new MarkReporter(
+                engine, layout, referenceData, openInterests, table, orders, depths, suspendedContracts, writer);
+        poller = new MarkPoller(engine, layout, table, reporter, writer);
+        publisher = new PricePublisher(layout, table, poller, outbox, writer);
+        probes = new PendingProbes(layout, poller, publisher, outbox, writer);
+        setReferenceData(referenceData);
+    }
+
+    void onUpgrade() {
+        isUpgraded = true;
+    }
+
+    void beginEntry(long logTimeNs, long wallTimeUs) {
+        nowNs = logTimeNs;
+        omittedNs = PriceProbes.MAX_AGE_NS;
+        publisher.beginEntry(wallTimeUs);
+        if (isUpgraded) {
+            isUpgraded = false;
+            reporter.discardOrders();
+            reporter.recountOpenInterests();
+        }
+    }
+
+    void limitOmittedTime(long maxOmittedNs) {
+        omittedNs = Math.min(PriceProbes.MAX_AGE_NS, maxOmittedNs);
+    }
+
+    void onLeaderChange() {
+        poller.onLeaderChange(omittedNs);
+    }
+
+    /** Applies the message and returns true if it concerns marks. */
+    boolean tryApplyMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        switch (Messages.getTemplateId(buffer, offset)) {
+            case PriceProbeDecoder.TEMPLATE_ID -> probes.addProbe(sourceGroup, nowNs);
+            case PollDecoder.TEMPLATE_ID -> reporter.respondToPoll(sourceGroup, closedDay);
+            case ContractReportDecoder.TEMPLATE_ID -> poller.onReport(buffer, offset, referenceData.getContractCount());
+            case PollResponseDecoder.TEMPLATE_ID -> {
+                poller.onResponse(sourceGroup, buffer, offset, closedDay);
+                hasChanges = true;
+            }
+            case OperatorMarkDecoder.TEMPLATE_ID -> {
+                OperatorMarkDecoder mark = Messages.wrapDecoder(new OperatorMarkDecoder(), buffer, offset);
+                if (isApplicable(mark.contract(), mark.closedDay(), sourceGroup, buffer, offset)) {
+                    applyMark(mark.contract(), mark.price(), mark.wholeProduct() == Flag.TRUE, sourceGroup);
+                }
+            }
+            case ConfirmMarksDecoder.TEMPLATE_ID ->
+                table.listActiveContracts(Messages.wrapDecoder(new ConfirmMarksDecoder(), buffer, offset)
+                                .product())
+                        .forEach(contract -> confirmMark(contract, /* discardsEvidence= */ false));
+            case ConfirmContractDecoder.TEMPLATE_ID -> {
+                ConfirmContractDecoder request = Messages.wrapDecoder(new ConfirmContractDecoder(), buffer, offset);
+                // An unlisted contract has no fills and no evidence.
+                if (request.contract() < referenceData.getContractCount()) {
+                    reporter.confirmContract(request.contract(), request.discardsEvidence() == Flag.TRUE);
+                }
+            }
+            case PositionTotalDecoder.TEMPLATE_ID ->
+                reporter.onPositionTotal(Messages.wrapDecoder(new PositionTotalDecoder(), buffer, offset));
+            default -> {
+                return tryApplyRetiredMessage(sourceGroup, buffer, offset);
+            }
+        }
+        return true;
+    }
+
+    /** Applies a mark that an operator has sent to this engine. Its confirmation precedes every later fill. */
+    void submitMark(int contract, long price) {
+        if (table.isOwned(contract)) {
+            applyMark(contract, price, /* isWholeProduct= */ false, /* sourceGroup= */ -1);
+            return;
+        }
+        if (referenceData.getContract(contract).engine() == engine) {
+            reporter.confirmContract(contract, /* discardsEvidence= */ true);
+        }
+        int owner =
+                referenceData.getOwnerEngine(referenceData.getContract(contract).product());
+        writer.send(
+                layout.getEngineGroup(owner),
+                writer.begin(new OperatorMarkEncoder())
+                        .price(price)
+                        .contract(contract)
+                        .closedDay(closedDay)
+                        .wholeProduct(Flag.FALSE));
+    }
+
+    void onReferenceChange(ReferenceData data, List<ReferenceUpdate> updates) {
+        setReferenceData(data);
+        for (ReferenceUpdate update : updates) {
+            if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
+                table.setLimits(data.requireContract(limits.contract()), limits.lowerLimit(), limits.upperLimit());
+            }
+        }
+        hasChanges = true;
+        releaseEarlyMessages();
+    }
+
+    /** Sets the marks to the settlement prices in the reference data. Every shard gets them before the engine's {@code DayClosed}. */
+    void beginDay(int lastClosedDay) {
+        closedDay = lastClosedDay;
+        reporter.beginDay();
+        table.beginDay();
+        publisher.publishChanges(closedDay, /* isFromOperator= */ true);
+        layout.listGroups(Role.LEDGER).forEach(group -> publisher.resumeGroup(group, closedDay));
+        releaseEarlyMessages();
+    }
+
+    /** Publishes an operator's mark of this entry at once, so that it precedes the acknowledgement of its command. */
+    void publishChanges() {
+        if (hasChanges || hasOperatorMark) {
+            publisher.publishChanges(closedDay, hasOperatorMark);
+            hasChanges = false;
+            hasOperatorMark = false;
+        }
+    }
+
+    void endEntry() {
+        hasChanges |= poller.pollIfDue(nowNs);
+        publishChanges();
+        publisher.resumeResponsiveGroups(closedDay);
+        probes.sendResponses(nowNs, closedDay);
+    }
+
+    long getNextDeadlineNs() {
+        return Math.min(poller.getNextDeadlineNs(), probes.getNextDeadlineNs());
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(closedDay);
+        table.writeSnapshot(output);
+        reporter.writeSnapshot(output);
+        poller.writeSnapshot(output);
+        publisher.writeSnapshot(output);
+        probes.writeSnapshot(output);
+        previousMarks.writeSnapshot(output);
+        earlyMessages.writeSnapshot(output);
+    }
+
+    void readSnapshot(DataInput input, ReferenceData data) throws IOException {
+        setReferenceData(data);
+        closedDay = input.readInt();
+        table.readSnapshot(input);
+        reporter.readSnapshot(input);
+        poller.readSnapshot(input);
+        publisher.readSnapshot(input);
+        probes.readSnapshot(input);
+        previousMarks.readSnapshot(input);
+        earlyMessages.readSnapshot(input);
+    }
+
+    private void setReferenceData(ReferenceData data) {
+        referenceData = data;
+        table.setReferenceData(data);
+        reporter.setReferenceData(data);
+        poller.selectEngines(data);
+        publisher.addContracts();
+    }
+
+    /** Of the messages of earlier releases, only operators' marks still have an effect. */
+    private boolean tryApplyRetiredMessage(int sourceGroup, DirectBuffer buffer, int offset) {
+        PreviousMarks.Mark mark = PreviousMarks.decodeMark(buffer, offset);
+        if (mark != null
+                && isApplicable(mark.contract(), mark.closedDay(), sourceGroup, buffer, offset)
+                && previousMarks.tryAdopt(mark)) {
+            if (table.isOwned(mark.contract()) || layout.getRole(sourceGroup) == Role.LEDGER) {
+                submitMark(mark.contract(), mark.price());
+            }
+        }
+        return mark != null || PreviousMarks.isRetired(Messages.getTemplateId(buffer, offset));
+    }
+
+    /** Defers a mark that has overtaken the contract's listing or the settlement, and drops one that a settlement has replaced. */
+    private boolean isApplicable(int contract, int markDay, int sourceGroup, DirectBuffer buffer, int offset) {
+        if (contract >= referenceData.getContractCount() || markDay > closedDay) {
+            earlyMessages.addMessage(contract, sourceGroup, buffer, offset);
+            return false;
+        }
+        return (markDay == CURRENT_DAY || markDay == closedDay) && !referenceData.isExpired(contract);
+    }
+
+    private void releaseEarlyMessages() {
+        earlyMessages.releaseMessages(referenceData.getContractCount(), this::tryApplyMessage);
+    }
+
+    private void applyMark(int contract, long price, boolean isWholeProduct, int sourceGroup) {
+        Invariant.check(table.isOwned(contract), "an operator's mark goes to the product's owner", contract);
+        table.setOperatorMark(contract, price, isWholeProduct);
+        reporter.countEvent();
+        hasOperatorMark = true;
+        if (sourceGroup == getEngineGroup(contract)) {
+            // That engine has confirmed the contract, and its later reports follow this mark.
+            table.confirmMark(contract);
+            return;
+        }
+        IntStream marked = isWholeProduct
+                ? table.listActiveContracts(referenceData.getContract(contract).product())
+                : IntStream.of(contract);
+        marked.forEach(other -> confirmMark(other, /* discardsEvidence= */ true));
+    }
+
+    private void confirmMark(int contract, boolean discardsEvidence) {
+        table.confirmMark(contract);
+        hasOperatorMark = true;
+        if (referenceData.getContract(contract).engine() == engine) {
+            reporter.confirmContract(contract, discardsEvidence);
+            return;
+        }
+        reporter.countEvent();
+        if (discardsEvidence) {
+            table.invalidateReport(contract);
+        }
+        writer.send(
+                getEngineGroup(contract),
+                writer.begin(new ConfirmContractEncoder())
+                        .contract(contract)
+                        .discardsEvidence(Messages.toFlag(discardsEvidence)));
+    }
+
+    private int getEngineGroup(int contract) {
+        return layout.getEngineGroup(referenceData.getContract(contract).engine());
+    }
+}

@@ -1,0 +1,104 @@
+package io.tidemark.engine;
+
+import io.tidemark.margin.prices.PriceProbes;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.PollAgesEncoder;
+import io.tidemark.replication.Outbox;
+import io.tidemark.replication.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Responds to each {@code PriceProbe} with the ages of the polls. A shard's response waits for polls that follow the probe, because
+ * withdrawals need them. A gateway's waits only for polls that are overdue, as after a restart.
+ */
+final class PendingProbes {
+    /** Two polls and a round trip. A silent engine delays the prices of the others no longer. */
+    private static final long TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final GroupLayout layout;
+    private final MarkPoller poller;
+    private final PricePublisher publisher;
+    private final Outbox outbox;
+    private final MessageWriter writer;
+    private final PollAgesEncoder encoder = new PollAgesEncoder();
+    private final BitSet probingGroups = new BitSet();
+
+    /** By group. */
+    private final long[] arrivalTimesNs;
+
+    PendingProbes(
+            GroupLayout layout, MarkPoller poller, PricePublisher publisher, Outbox outbox, MessageWriter writer) {
+        this.layout = layout;
+        this.poller = poller;
+        this.publisher = publisher;
+        this.outbox = outbox;
+        this.writer = writer;
+        arrivalTimesNs = new long[layout.getGroupCount()];
+    }
+
+    void addProbe(int group, long nowNs) {
+        probingGroups.set(group);
+        arrivalTimesNs[group] = nowNs;
+    }
+
+    /** Must follow the publication of the entry's changes. */
+    void sendResponses(long nowNs, int closedDay) {
+        for (int group = probingGroups.nextSetBit(0); group >= 0; group = probingGroups.nextSetBit(group + 1)) {
+            long arrivalNs = arrivalTimesNs[group];
+            boolean isShard = layout.getRole(group) == Role.LEDGER;
+            if (nowNs - arrivalNs >= TIMEOUT_NS || !isPollAwaited(isShard, arrivalNs, nowNs)) {
+                probingGroups.clear(group);
+                publisher.resumeGroup(group, closedDay);
+                sendAges(group, arrivalNs, nowNs);
+            }
+        }
+    }
+
+    long getNextDeadlineNs() {
+        long deadlineNs = StateMachine.NO_DEADLINE;
+        for (int group = probingGroups.nextSetBit(0); group >= 0; group = probingGroups.nextSetBit(group + 1)) {
+            deadlineNs = Math.min(deadlineNs, arrivalTimesNs[group] + TIMEOUT_NS);
+        }
+        return deadlineNs;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeBits(output, probingGroups);
+        Snapshots.writeLongs(output, arrivalTimesNs);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readBits(input, probingGroups);
+        Snapshots.readLongs(input, arrivalTimesNs);
+    }
+
+    /** A shard also waits for an unresponsive engine, because it would otherwise repeat its probe without a pause. */
+    private boolean isPollAwaited(boolean isShard, long arrivalNs, long nowNs) {
+        for (int engine : poller.getPolledEngines()) {
+            long ageNs = arrivalNs - poller.getPollTimeNs(engine, nowNs);
+            if (isShard
+                    ? ageNs > 0
+                    : ageNs > PriceProbes.MAX_AGE_NS / 2 && outbox.isResponsive(layout.getEngineGroup(engine))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void sendAges(int group, long arrivalNs, long nowNs) {
+        PollAgesEncoder.EnginesEncoder rows = writer.begin(encoder).enginesCount(poller.getPolledEngines().length);
+        for (int engine : poller.getPolledEngines()) {
+            rows.next()
+                    .ageNs(Math.max(0, arrivalNs - poller.getPollTimeNs(engine, nowNs)))
+                    .engine(engine);
+        }
+        writer.send(group, encoder);
+    }
+}
