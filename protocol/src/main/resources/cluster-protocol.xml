@@ -456,7 +456,8 @@
     <field name="contract" id="1" type="int32"/>
   </sbe:message>
 
-  <!-- To the owner of the contract's product: an operator's mark, from shard 0 or from the engine that received it. -->
+  <!-- An operator's mark. Shard 0 sends it to the owner, which applies it, and to the engines of the marked contracts, which confirm
+       their fills. An engine that has received a SetMark sends it to the owner. -->
   <sbe:message name="OperatorMark" id="505" sinceVersion="5">
     <field name="price" id="1" type="int64"/>
     <field name="contract" id="2" type="int32"/>
@@ -464,15 +465,14 @@
     <field name="wholeProduct" id="4" type="Flag"/>
   </sbe:message>
 
-  <!-- Shard 0 to an owner: an operator confirms the current marks. -->
+  <!-- Shard 0 to the engines of a product: an operator confirms the current marks and the fills so far. -->
   <sbe:message name="ConfirmMarks" id="506" sinceVersion="5">
-    <field name="product" id="1" type="int32" description="-1 for all of the owner's products"/>
+    <field name="product" id="1" type="int32" description="-1 for all"/>
   </sbe:message>
 
-  <!-- An owner to the contract's engine, which sends a MarkConfirmation. -->
-  <sbe:message name="ConfirmContract" id="507" sinceVersion="5">
+  <!-- An owner to the contract's engine, after an operator's mark: earlier trades and orders no longer count toward the mark. -->
+  <sbe:message name="DiscardEvidence" id="507" sinceVersion="5">
     <field name="contract" id="1" type="int32"/>
-    <field name="discardsEvidence" id="2" type="Flag" description="The contract's earlier trades and orders no longer count toward its mark"/>
   </sbe:message>
 
   <!-- An owner to another engine of its products, with at most one unanswered. -->

@@ -1,6 +1,5 @@
 package io.tidemark.engine;
 
-import io.tidemark.margin.Contract;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
@@ -12,7 +11,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**

@@ -1,7 +1,5 @@
 package io.tidemark.engine;
 
-import java.util.BitSet;
-import io.tidemark.protocol.wire.FeedProgressEncoder;
 import io.tidemark.escrow.AllocationPolicy;
 import io.tidemark.escrow.ClaimResult;
 import io.tidemark.escrow.DemandReporter;
@@ -13,7 +11,6 @@ import io.tidemark.escrow.Uptime;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
-import io.tidemark.margin.settings.EarlyMessages;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.GroupLayout;
@@ -34,35 +31,21 @@ import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.CancelAllDecoder;
 import io.tidemark.protocol.wire.CancelNoticeAckDecoder;
-import io.tidemark.protocol.wire.CarriedLotsDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
-import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectDecoder;
-import io.tidemark.protocol.wire.EngineLostDecoder;
-import io.tidemark.protocol.wire.EngineLostEncoder;
-import io.tidemark.protocol.wire.FeedProbeDecoder;
 import io.tidemark.protocol.wire.FenceDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.ForwardedCancelDecoder;
 import io.tidemark.protocol.wire.GatewayLostDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
-import io.tidemark.protocol.wire.LeadTradeDecoder;
-import io.tidemark.protocol.wire.MarkAnchorDecoder;
-import io.tidemark.protocol.wire.MarkProbeDecoder;
-import io.tidemark.protocol.wire.MarkPublicationRequestDecoder;
-import io.tidemark.protocol.wire.MarkSyncDecoder;
-import io.tidemark.protocol.wire.MarkTradeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
-import io.tidemark.protocol.wire.OpenInterestDecoder;
-import io.tidemark.protocol.wire.OpenInterestLevelDecoder;
 import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
-import io.tidemark.protocol.wire.PositionTotalDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
@@ -74,7 +57,6 @@ import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.ReservationReleaseDecoder;
 import io.tidemark.protocol.wire.ReservationRequestDecoder;
 import io.tidemark.protocol.wire.RetractOrdersDecoder;
-import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
@@ -88,6 +70,7 @@ import io.tidemark.replication.entry.InputCursor;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -127,7 +110,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final ForwardedCancelDecoder cancelDecoder = new ForwardedCancelDecoder();
     private final AmendOrderDecoder amendDecoder = new AmendOrderDecoder();
     private final FenceDecoder fenceDecoder = new FenceDecoder();
-    private final FeedProgressEncoder progressEncoder = new FeedProgressEncoder();
     private long nowNs;
 
     public Engine(
@@ -348,8 +330,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case UnpricedContractsDecoder.TEMPLATE_ID ->
                 dayCloser.onUnpricedContracts(
                         sourceGroup, Messages.wrapDecoder(new UnpricedContractsDecoder(), buffer, offset));
-            case FeedProbeDecoder.TEMPLATE_ID ->
-                writer.send(sourceGroup, writer.begin(progressEncoder).markCount(0).probeResponse(Flag.TRUE));
             case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
             default -> {

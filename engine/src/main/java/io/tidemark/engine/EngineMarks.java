@@ -10,11 +10,10 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.base.Invariant;
-import io.tidemark.protocol.wire.ConfirmContractDecoder;
-import io.tidemark.protocol.wire.ConfirmContractEncoder;
 import io.tidemark.protocol.wire.ConfirmMarksDecoder;
 import io.tidemark.protocol.wire.ContractReportDecoder;
+import io.tidemark.protocol.wire.DiscardEvidenceDecoder;
+import io.tidemark.protocol.wire.DiscardEvidenceEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.OperatorMarkEncoder;
@@ -94,6 +93,8 @@ final class EngineMarks {
             isUpgraded = false;
             reporter.discardOrders();
             reporter.recountOpenInterests();
+            table.measureSpreads();
+            publisher.publishChanges(closedDay, /* isFromOperator= */ false);
         }
     }
 
@@ -118,18 +119,20 @@ final class EngineMarks {
             case OperatorMarkDecoder.TEMPLATE_ID -> {
                 OperatorMarkDecoder mark = Messages.wrapDecoder(new OperatorMarkDecoder(), buffer, offset);
                 if (isApplicable(mark.contract(), mark.closedDay(), sourceGroup, buffer, offset)) {
-                    applyMark(mark.contract(), mark.price(), mark.wholeProduct() == Flag.TRUE, sourceGroup);
+                    onOperatorMark(mark.contract(), mark.price(), mark.wholeProduct() == Flag.TRUE, sourceGroup);
                 }
             }
-            case ConfirmMarksDecoder.TEMPLATE_ID ->
-                table.listActiveContracts(Messages.wrapDecoder(new ConfirmMarksDecoder(), buffer, offset)
-                                .product())
-                        .forEach(contract -> confirmMark(contract, /* discardsEvidence= */ false));
-            case ConfirmContractDecoder.TEMPLATE_ID -> {
-                ConfirmContractDecoder request = Messages.wrapDecoder(new ConfirmContractDecoder(), buffer, offset);
-                // An unlisted contract has no fills and no evidence.
-                if (request.contract() < referenceData.getContractCount()) {
-                    reporter.confirmContract(request.contract(), request.discardsEvidence() == Flag.TRUE);
+            case ConfirmMarksDecoder.TEMPLATE_ID -> {
+                int product = Messages.wrapDecoder(new ConfirmMarksDecoder(), buffer, offset)
+                        .product();
+                reporter.confirmProduct(product);
+                table.listActiveContracts(product).forEach(this::resetRange);
+            }
+            case DiscardEvidenceDecoder.TEMPLATE_ID -> {
+                int contract = Messages.wrapDecoder(new DiscardEvidenceDecoder(), buffer, offset)
+                        .contract();
+                if (contract < referenceData.getContractCount()) {
+                    reporter.discardEvidence(contract);
                 }
             }
             case PositionTotalDecoder.TEMPLATE_ID ->
@@ -143,13 +146,12 @@ final class EngineMarks {
 
     /** Applies a mark that an operator has sent to this engine. Its confirmation precedes every later fill. */
     void submitMark(int contract, long price) {
+        reporter.confirmContract(contract);
         if (table.isOwned(contract)) {
-            applyMark(contract, price, /* isWholeProduct= */ false, /* sourceGroup= */ -1);
+            applyMark(contract, price, /* isWholeProduct= */ false);
             return;
         }
-        if (referenceData.getContract(contract).engine() == engine) {
-            reporter.confirmContract(contract, /* discardsEvidence= */ true);
-        }
+        reporter.discardEvidence(contract);
         int owner =
                 referenceData.getOwnerEngine(referenceData.getContract(contract).product());
         writer.send(
@@ -239,8 +241,10 @@ final class EngineMarks {
         if (mark != null
                 && isApplicable(mark.contract(), mark.closedDay(), sourceGroup, buffer, offset)
                 && previousMarks.tryAdopt(mark)) {
-            if (table.isOwned(mark.contract()) || layout.getRole(sourceGroup) == Role.LEDGER) {
+            if (mark.closedDay() == CURRENT_DAY) {
                 submitMark(mark.contract(), mark.price());
+            } else if (table.isOwned(mark.contract())) {
+                applyMark(mark.contract(), mark.price(), /* isWholeProduct= */ false);
             }
         }
         return mark != null || PreviousMarks.isRetired(Messages.getTemplateId(buffer, offset));
@@ -259,38 +263,50 @@ final class EngineMarks {
         earlyMessages.releaseMessages(referenceData.getContractCount(), this::tryApplyMessage);
     }
 
-    private void applyMark(int contract, long price, boolean isWholeProduct, int sourceGroup) {
-        Invariant.check(table.isOwned(contract), "an operator's mark goes to the product's owner", contract);
-        table.setOperatorMark(contract, price, isWholeProduct);
-        reporter.countEvent();
-        hasOperatorMark = true;
+    /** A confirmation never travels through the owner, because a delay there would confirm fills that follow the command. */
+    private void onOperatorMark(int contract, long price, boolean isWholeProduct, int sourceGroup) {
         if (sourceGroup == getEngineGroup(contract)) {
-            // That engine has confirmed the contract, and its later reports follow this mark.
-            table.confirmMark(contract);
+            // That engine has discarded its evidence, and its later reports follow this mark.
+            table.setOperatorMark(contract, price, /* isWholeProduct= */ false);
+            resetRange(contract);
             return;
         }
-        IntStream marked = isWholeProduct
-                ? table.listActiveContracts(referenceData.getContract(contract).product())
-                : IntStream.of(contract);
-        marked.forEach(other -> confirmMark(other, /* discardsEvidence= */ true));
+        if (isWholeProduct) {
+            reporter.confirmProduct(referenceData.getContract(contract).product());
+        } else if (layout.getRole(sourceGroup) == Role.LEDGER) {
+            reporter.confirmContract(contract);
+        }
+        if (table.isOwned(contract)) {
+            applyMark(contract, price, isWholeProduct);
+        }
     }
 
-    private void confirmMark(int contract, boolean discardsEvidence) {
+    private void applyMark(int contract, long price, boolean isWholeProduct) {
+        table.setOperatorMark(contract, price, isWholeProduct);
+        IntStream markedContracts = isWholeProduct
+                ? table.listActiveContracts(referenceData.getContract(contract).product())
+                : IntStream.of(contract);
+        markedContracts.forEach(marked -> {
+            resetRange(marked);
+            discardEvidence(marked);
+        });
+    }
+
+    private void resetRange(int contract) {
         table.confirmMark(contract);
-        hasOperatorMark = true;
-        if (referenceData.getContract(contract).engine() == engine) {
-            reporter.confirmContract(contract, discardsEvidence);
-            return;
-        }
         reporter.countEvent();
-        if (discardsEvidence) {
+        hasOperatorMark = true;
+    }
+
+    private void discardEvidence(int contract) {
+        if (referenceData.getContract(contract).engine() == engine) {
+            reporter.discardEvidence(contract);
+        } else {
             table.invalidateReport(contract);
+            writer.send(
+                    getEngineGroup(contract),
+                    writer.begin(new DiscardEvidenceEncoder()).contract(contract));
         }
-        writer.send(
-                getEngineGroup(contract),
-                writer.begin(new ConfirmContractEncoder())
-                        .contract(contract)
-                        .discardsEvidence(Messages.toFlag(discardsEvidence)));
     }
 
     private int getEngineGroup(int contract) {

@@ -4,7 +4,6 @@ import static io.tidemark.margin.prices.MarkTable.POLL_INTERVAL_NS;
 
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.prices.MarkTable;
-import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;

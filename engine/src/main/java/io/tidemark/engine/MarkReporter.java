@@ -117,13 +117,25 @@ final class MarkReporter {
         Arrays.fill(minSequences, orders.getSequenceBound());
     }
 
-    /** Tells the shards, behind the contract's fills so far. */
-    void confirmContract(int contract, boolean discardsEvidence) {
-        eventCount++;
-        if (discardsEvidence) {
-            minSequences[contract] = orders.getSequenceBound();
-            table.getReport(contract).trades.clear();
+    void discardEvidence(int contract) {
+        minSequences[contract] = orders.getSequenceBound();
+        table.getReport(contract).trades.clear();
+    }
+
+    /** Confirms this engine's contracts of one product, or with {@code NOT_FOUND} all of them. */
+    void confirmProduct(int product) {
+        IntStream.of(ownContracts)
+                .filter(contract -> product == ReferenceData.NOT_FOUND
+                        || referenceData.getContract(contract).product() == product)
+                .forEach(this::confirmContract);
+    }
+
+    /** Tells the shards, behind the contract's fills so far. Has no effect for another engine's contract. */
+    void confirmContract(int contract) {
+        if (referenceData.getContract(contract).engine() != engine || referenceData.isExpired(contract)) {
+            return;
         }
+        eventCount++;
         MarkConfirmationEncoder confirmation =
                 writer.begin(new MarkConfirmationEncoder()).contract(contract);
         layout.listGroups(Role.LEDGER).forEach(group -> writer.send(group, confirmation));
@@ -186,8 +198,7 @@ final class MarkReporter {
     }
 
     private long findQuote(int contract, boolean isBuy) {
-        if (referenceData.getRefusal(contract) != Reason.NONE
-                || suspendedContracts.get(contract)) {
+        if (referenceData.getRefusal(contract) != Reason.NONE || suspendedContracts.get(contract)) {
             return isBuy ? -PriceMath.INFINITY : PriceMath.INFINITY;
         }
         return depths.findDepthPrice(

@@ -78,7 +78,7 @@ final class Matcher {
             EngineLots lots,
             Reporter reporter,
             MarkReporter marks,
- BitSet suspendedContracts) {
+            BitSet suspendedContracts) {
         this.engine = engine;
         this.engineCount = referenceData.getEngineCount();
         this.referenceData = referenceData;

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class PreviousMarks {
     private static final long NO_STAMP = Long.MAX_VALUE;
 
-    /** MarkTrade, CarriedLots, LeadTrade, MarkProbe, OpenInterest, OpenInterestLevel, MarkSync and MarkPublicationRequest. */
-    private static final Set<Integer> RETIRED_TEMPLATE_IDS = Set.of(161, 164, 271, 275, 279, 370, 371, 413);
+    /** MarkTrade, FeedProbe, CarriedLots, LeadTrade, MarkProbe, OpenInterest, OpenInterestLevel, MarkSync and MarkPublicationRequest. */
+    private static final Set<Integer> RETIRED_TEMPLATE_IDS = Set.of(161, 163, 164, 271, 275, 279, 370, 371, 413);
 
     record Mark(int contract, long price, int closedDay, long stamp) {}
 

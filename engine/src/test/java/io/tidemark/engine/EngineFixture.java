@@ -14,11 +14,11 @@ import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
-import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderEncoder;
+import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.Side;
@@ -196,11 +196,11 @@ final class EngineFixture implements Outbox {
             case EpochFencedDecoder.TEMPLATE_ID -> gatewayOutput.add("fenced");
             case FillReportDecoder.TEMPLATE_ID -> shardOutput.add("fill to " + LAYOUT.getGroupName(group));
             case BarrierDecoder.TEMPLATE_ID -> shardOutput.add("barrier to " + LAYOUT.getGroupName(group));
-            case MarkDecoder.TEMPLATE_ID -> {
+            case PriceSetDecoder.TEMPLATE_ID -> {
                 if (group == 0) {
-                    gatewayMarks.add(Messages.wrapDecoder(new MarkDecoder(), buffer, offset)
-                                    .price()
-                            / PRICE_UNIT);
+                    Messages.wrapDecoder(new PriceSetDecoder(), buffer, offset)
+                            .contracts()
+                            .forEach(row -> gatewayMarks.add(row.mark() / PRICE_UNIT));
                 }
             }
             default -> {}

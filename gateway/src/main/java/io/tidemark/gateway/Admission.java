@@ -208,9 +208,9 @@ final class Admission {
                 : evaluateClosingOrder(request, account, denial);
     }
 
-    /** Returns {@link Request#PARKED} if the current marks of the contract's engine can still arrive in time, else the reason to reject. */
+    /** Returns {@link Request#PARKED} if the contract's current mark can still arrive in time, else the reason to reject. */
     private Reason awaitMarks(Request request, AccountState account, int contract) {
-        if (!engines.areMarksExpected(contract, request.arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS)) {
+        if (!engines.requestMarks(contract, request.arrivalNs)) {
             return Reason.ENGINE_UNAVAILABLE;
         }
         credit.abandonClaim(request, account);

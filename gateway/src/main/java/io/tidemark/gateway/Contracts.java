@@ -7,23 +7,24 @@ import io.tidemark.margin.MarginTerms;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.settings.EarlyMessages;
+import io.tidemark.margin.prices.PriceSets;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** The current terms and marks of the contracts. The terms are not copied, because the replicas of a process share them. */
 final class Contracts {
     private final ExchangeSettings settings;
     private final GroupLayout layout;
-    private final EarlyMessages earlyMarks = new EarlyMessages();
-    private final MarkDecoder markDecoder = new MarkDecoder();
+    private final PriceSets priceSets;
+    private final IntConsumer markAdopter = this::adoptMark;
     private int contractCount;
     private ReferenceData terms;
     private PortfolioCalculator portfolio;
@@ -32,7 +33,7 @@ final class Contracts {
     Contracts(ExchangeSettings settings, GroupLayout layout) {
         this.settings = settings;
         this.layout = layout;
-
+        priceSets = new PriceSets(settings.getReferenceData());
         createCalculators();
     }
 
@@ -49,17 +50,21 @@ final class Contracts {
             boolean isLower = portfolio.getLotMargin(contract) < previous.getLotMargin(contract);
             portfolio.setPeakLotMargin(contract, isLower ? 0 : previous.getPeakLotMargin(contract));
         }
-        earlyMarks.releaseMessages(contractCount, this::onMark);
+        priceSets.setReferenceData(terms);
+        IntStream.range(previousCount, contractCount).forEach(markAdopter);
     }
 
-    /** Applies a {@code Mark}. */
-    void onMark(int engineGroup, DirectBuffer buffer, int offset) {
-        MarkDecoder mark = Messages.wrapDecoder(markDecoder, buffer, offset);
-        if (isKnown(mark.contract())) {
-            setMark(mark.contract(), mark.price());
-        } else {
-            earlyMarks.addMessage(mark.contract(), engineGroup, buffer, offset);
-        }
+    /** Applies a {@code PriceSet}. */
+    void onPriceSet(DirectBuffer buffer, int offset) {
+        priceSets.onPriceSet(buffer, offset, markAdopter);
+    }
+
+    PriceSets getPriceSets() {
+        return priceSets;
+    }
+
+    int getOwnerEngine(int contract) {
+        return terms.getOwnerEngine(getProduct(contract));
     }
 
     boolean isKnown(int contract) {
@@ -169,7 +174,7 @@ final class Contracts {
             output.writeLong(getMark(contract));
             output.writeLong(portfolio.getPeakLotMargin(contract));
         }
-        earlyMarks.writeSnapshot(output);
+        priceSets.writeSnapshot(output);
     }
 
     /** The settings must be restored first. */
@@ -179,7 +184,11 @@ final class Contracts {
             setMark(contract, input.readLong());
             portfolio.setPeakLotMargin(contract, input.readLong());
         }
-        earlyMarks.readSnapshot(input);
+        priceSets.readSnapshot(input, terms);
+    }
+
+    private void adoptMark(int contract) {
+        setMark(contract, priceSets.getPrices(contract).mark);
     }
 
     private void createCalculators() {

@@ -55,12 +55,12 @@ final class EngineChannels {
     }
 
     boolean isResponsive(int contract) {
-        return markProbes.isCurrent(contracts.getEngineGroup(contract));
+        return markProbes.isCurrent(contract);
     }
 
-    /** Returns whether the contract's engine, which is not responsive, can become so before {@code deadlineNs}. */
-    boolean areMarksExpected(int contract, long deadlineNs) {
-        return markProbes.areMarksExpected(contracts.getEngineGroup(contract), deadlineNs);
+    /** See {@link MarkProbes#requestMarks}. */
+    boolean requestMarks(int contract, long arrivalNs) {
+        return markProbes.requestMarks(contract, arrivalNs);
     }
 
     boolean cancelsOnDisconnect(Order order) {

@@ -53,6 +53,8 @@ import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
+import io.tidemark.protocol.wire.PollAgesDecoder;
+import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenAfterFillsDecoder;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
@@ -158,7 +160,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         settings = new ExchangeSettings(exchange.referenceData());
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
         leases = new HeldLeases(layout, outbox, writer);
-        markProbes = new MarkProbes(layout, outbox, writer);
         accounts = new AccountStates(index, layout, settings, holder);
         int expectedSliceCount = Math.max(
                 BASE_RESERVED_SLICE_COUNT,
@@ -169,6 +170,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         stepPermits = new StepPermits(layout, writer);
+        markProbes = new MarkProbes(layout, contracts, outbox, writer);
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         var fencedHedges = new FencedHedges(contracts, positions, orders, holder);
@@ -355,14 +357,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void limitOmittedTime(long maxOmittedNs) {
         leases.limitOmittedTime(maxOmittedNs);
-        markProbes.limitOmittedTime(maxOmittedNs);
+        markProbes.probes.limitOmittedTime(maxOmittedNs);
         fixAcceptor.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
-        markProbes.onLeaderChange();
+        markProbes.probes.onLeaderChange();
         shedder.onLeaderChange();
         forwarder.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);
@@ -410,8 +412,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case LotsReservedDecoder.TEMPLATE_ID -> lifecycle.onLotsReserved(wrapDecoder(reserved, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
-            case MarkDecoder.TEMPLATE_ID -> {
-                contracts.onMark(sourceGroup, buffer, offset);
+            case PriceSetDecoder.TEMPLATE_ID -> {
+                contracts.onPriceSet(buffer, offset);
                 reserveReviews.schedulePass();
             }
             case ReserveGrantDecoder.TEMPLATE_ID -> reserves.onGrant(wrapDecoder(reserveGrant, buffer, offset));
@@ -461,7 +463,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
         long controlDeadlineNs = Math.min(
-                Math.min(leases.getNextDeadlineNs(), markProbes.getNextDeadlineNs()),
+                Math.min(leases.getNextDeadlineNs(), markProbes.probes.getNextDeadlineNs()),
                 earlyRemovals.getNextDeadlineNs());
         long reserveDeadlineNs =
                 Math.min(reserves.getSearches().getNextDeadlineNs(), reserveReviews.getNextDeadlineNs());
@@ -617,8 +619,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
             case ExposureQueryDecoder.TEMPLATE_ID ->
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
-            case MarkProbeDecoder.TEMPLATE_ID -> {
-                markProbes.onMessage(sourceGroup, wrapDecoder(new MarkProbeDecoder(), buffer, offset));
+            case MarkDecoder.TEMPLATE_ID, MarkProbeDecoder.TEMPLATE_ID -> {
+                // An engine of an earlier release sent it. The owner's first price set replaces it.
+            }
+            case PollAgesDecoder.TEMPLATE_ID -> {
+                markProbes.onResponse(sourceGroup, buffer, offset);
                 parkedRequests.retryLeaseWaits();
             }
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);

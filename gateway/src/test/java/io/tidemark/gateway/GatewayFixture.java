@@ -11,6 +11,7 @@ import io.tidemark.margin.Contract;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.margin.prices.ContractPrices;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -22,10 +23,10 @@ import io.tidemark.protocol.wire.EpochFencedEncoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
-import io.tidemark.protocol.wire.MarkEncoder;
-import io.tidemark.protocol.wire.MarkProbeEncoder;
 import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.PollAgesEncoder;
+import io.tidemark.protocol.wire.PriceSetEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
@@ -287,10 +288,19 @@ abstract class GatewayFixture {
     }
 
     void setMark(long price) {
-        applyMessage(
-                ENGINE_GROUP,
-                new UnsafeBuffer(Messages.encode(
-                        new MarkEncoder(), mark -> mark.contract(MINI).price(price * Prices.ONE))));
+        applyMessage(ENGINE_GROUP, new UnsafeBuffer(Messages.encode(new PriceSetEncoder(), set -> {
+            var prices = new ContractPrices();
+            prices.resetPrices(gateway.getReferenceData().getContract(MINI));
+            prices.mark = price * Prices.ONE;
+            prices.resetRange();
+            prices.widenBounds(prices.mark, prices.mark);
+            prices.encodeRow(
+                    MINI,
+                    set.fromOperator(Flag.FALSE)
+                            .complete(Flag.TRUE)
+                            .contractsCount(1)
+                            .next());
+        })));
     }
 
     void setMarginCall(boolean isInMarginCall) {
@@ -440,13 +450,14 @@ abstract class GatewayFixture {
         output.results().keySet().forEach(this::recordResponse);
         events.addAll(output.events());
         results.putAll(output.results());
-        // The engine responds to a request for its marks at once.
+        // The engine responds to a probe at once.
         if (engine.hasMarkRequest && !replicas.unresponsiveGroups.get(ENGINE_GROUP)) {
             engine.hasMarkRequest = false;
             applyMessage(
                     ENGINE_GROUP,
-                    new UnsafeBuffer(
-                            Messages.encode(new MarkProbeEncoder(), response -> response.needsResponse(Flag.FALSE))));
+                    new UnsafeBuffer(Messages.encode(
+                            new PollAgesEncoder(),
+                            response -> response.enginesCount(1).next().ageNs(0).engine(0))));
         }
     }
 

@@ -9,12 +9,12 @@ import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectDecoder;
 import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedEncoder;
 import io.tidemark.protocol.wire.OrderAmendedEncoder;
 import io.tidemark.protocol.wire.OrderFilledEncoder;
 import io.tidemark.protocol.wire.OrderRemovedEncoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
+import io.tidemark.protocol.wire.PriceProbeDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RemovalAckEncoder;
 import io.tidemark.protocol.wire.RemovalProbeDecoder;
@@ -69,7 +69,7 @@ final class ScriptedEngine {
     private final Limits limits;
     private long tradeCount;
 
-    /** Whether the gateway awaits the response to a {@code MarkProbe}. */
+    /** Whether the gateway awaits the response to a {@code PriceProbe}. */
     boolean hasMarkRequest;
 
     ScriptedEngine(Consumer<byte[]> gatewayChannel, Limits limits) {
@@ -79,9 +79,8 @@ final class ScriptedEngine {
 
     /** Takes an accepted order at once. Any other message stays in flight until {@link #readMessage}. */
     void receive(DirectBuffer message) {
-        if (Messages.getTemplateId(message, 0) == MarkProbeDecoder.TEMPLATE_ID) {
-            hasMarkRequest |=
-                    Messages.wrapDecoder(new MarkProbeDecoder(), message, 0).needsResponse() == Flag.TRUE;
+        if (Messages.getTemplateId(message, 0) == PriceProbeDecoder.TEMPLATE_ID) {
+            hasMarkRequest = true;
             return;
         }
         if (Messages.getTemplateId(message, 0) != PlaceOrderDecoder.TEMPLATE_ID || isUndecidedOrder(message)) {

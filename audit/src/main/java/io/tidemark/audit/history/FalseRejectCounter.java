@@ -42,16 +42,16 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     private static final int PREFETCH_COUNT = 128;
 
     private final ReferenceData referenceData;
-    private final MarkStage markStage;
+    private final IdealMarks marks;
     private final IdealExchange ideal;
     private final Queue<Step> steps = new ArrayDeque<>();
     private final AccountOrders[] accounts;
     private final MemberCounters[] members;
     private volatile boolean isHistoryPartial;
 
-    // The stages behind addBatch, which each take the batches in turn. Only the second uses the ideal exchange.
-    private CompletableFuture<Void> markTask = CompletableFuture.completedFuture(null);
+    /** The stage behind {@link #addBatch}, which takes the batches in turn. Only it uses the ideal exchange. */
     private CompletableFuture<Void> applicationTask = CompletableFuture.completedFuture(null);
+
     private final Queue<CompletableFuture<Void>> pendingTasks = new ArrayDeque<>();
 
     /** Keeps the loads of {@link #applySteps} from being optimized away. */
@@ -100,9 +100,15 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         public void run() {
             if (isCancel) {
                 ideal.removeLots(order, quantity);
+                marks.reduceOrder(order);
             } else {
-                ideal.applyVersion(order, orderId, quantity, amount, price, freezePrice);
+                applyVersion();
+                marks.addVersion(order, price);
             }
+        }
+
+        void applyVersion() {
+            ideal.applyVersion(order, orderId, quantity, amount, price, freezePrice);
         }
     }
 
@@ -150,8 +156,8 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     /** {@code maxCopyBytes} limits the memory of the {@link DeferredReserves}, and has no effect on the report. */
     FalseRejectCounter(Exchange exchange, long maxCopyBytes) {
         referenceData = exchange.referenceData();
-        markStage = new MarkStage(exchange);
         ideal = new IdealExchange(exchange, maxCopyBytes);
+        marks = new IdealMarks(exchange, ideal);
         accounts = Stream.generate(AccountOrders::new)
                 .limit(referenceData.getAccountCount())
                 .toArray(AccountOrders[]::new);
@@ -164,7 +170,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     public void accept(HistoryRow row) {
         if (!isHistoryPartial) {
             steps.add(createStep(row));
-            removeResolvedSteps().forEach(this::computeMarksAndApply);
+            removeResolvedSteps().forEach(this::applyStep);
         }
     }
 
@@ -175,8 +181,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
             batch.forEachByAccount((row, index) -> batchSteps[index] = createStep(row));
             Collections.addAll(steps, batchSteps);
             List<Step> resolvedSteps = removeResolvedSteps();
-            markTask = markTask.thenRunAsync(() -> markStage.computeMarksInParallel(listMarkUpdates(resolvedSteps)));
-            applicationTask = applicationTask.runAfterBothAsync(markTask, () -> applySteps(resolvedSteps));
+            applicationTask = applicationTask.thenRunAsync(() -> applySteps(resolvedSteps));
             pendingTasks.add(applicationTask);
             if (pendingTasks.size() > MAX_PENDING_BATCH_COUNT) {
                 Tasks.awaitResult(pendingTasks.remove());
@@ -199,7 +204,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
             return Optional.empty();
         }
         while (!steps.isEmpty()) {
-            computeMarksAndApply(steps.remove());
+            applyStep(steps.remove());
         }
         long[] orderCounts = new long[members.length];
         long[] falseCancelCounts = new long[members.length];
@@ -254,16 +259,6 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         return NO_EFFECT;
     }
 
-    private static List<MarkStage.Update> listMarkUpdates(List<Step> resolvedSteps) {
-        List<MarkStage.Update> updates = new ArrayList<>();
-        for (Step step : resolvedSteps) {
-            if (step.effect instanceof MarkStage.Update update) {
-                updates.add(update);
-            }
-        }
-        return updates;
-    }
-
     /** Other threads wrote the steps, so each level of references is loaded in a loop of its own, where cache misses overlap. */
     private void applySteps(List<Step> resolvedSteps) {
         IdealOrder[] orders = new IdealOrder[PREFETCH_COUNT];
@@ -288,14 +283,8 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         }
     }
 
-    private void computeMarksAndApply(Step step) {
-        if (step.effect instanceof MarkStage.Update update) {
-            markStage.computeMarks(update);
-        }
-        applyStep(step);
-    }
-
     private void applyStep(Step step) {
+        marks.advanceTime(step.timeUs);
         ideal.setTime(step.timeUs);
         Objects.requireNonNullElse(step.effect, NO_EFFECT).run();
     }
@@ -303,8 +292,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     private Runnable createMarkEffect(HistoryRow row) {
         int contract = referenceData.findContract(row.contract());
         return IdealMarks.isValidMark(referenceData, row)
-                ? new MarkStage.Update(
-                        contract, marks -> marks.addOperatorMark(contract, row.price()), ideal::applyOperatorMark)
+                ? () -> marks.addOperatorMark(contract, row.price())
                 : NO_EFFECT;
     }
 
@@ -409,10 +397,10 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
     }
 
     private Runnable createFillEffect(IdealOrder order, long tradeId, long lots, long price) {
-        return new MarkStage.Update(
-                order.contract,
-                marks -> marks.addFill(tradeId, order.account, order.contract, order.opening, price, lots),
-                update -> ideal.applyFill(order, lots, price, update));
+        return () -> {
+            ideal.applyFill(order, lots, price);
+            marks.addFill(order, tradeId, price, lots);
+        };
     }
 
     private Runnable createConversionEffect(ReceivedOrder received, HistoryRow version) {
@@ -421,6 +409,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         Runnable versionEffect = new OrderChange(received.order, version);
         return () -> {
             ideal.removeLots(close, close.getOpenLots());
+            marks.reduceOrder(close);
             versionEffect.run();
         };
     }
@@ -430,7 +419,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         accounts[received.order.account].liveOrders.remove(orderId);
         if (received.iocStep != null) {
             received.iocStep.effect = () -> {
-                new OrderChange(received.order, received.acceptance).run();
+                new OrderChange(received.order, received.acceptance).applyVersion();
                 ideal.removeLots(received.order, received.quantity - received.filledLots);
             };
         }

@@ -73,8 +73,8 @@ final class IdealExchange {
         return calculator.getMark(contract);
     }
 
-    void applyOperatorMark(MarkStage.Update marks) {
-        marks.publishMarks(this::setMark);
+    void applyOperatorMark(int contract, long price) {
+        setMark(contract, price);
         Arrays.stream(funds).forEach(IdealFunds::expireValuation);
     }
 
@@ -169,7 +169,7 @@ final class IdealExchange {
         updateOrder(order, order.quantity, order.removedLots + lots, order.lotMarginCents);
     }
 
-    void applyFill(IdealOrder order, long lots, long price, MarkStage.Update marks) {
+    void applyFill(IdealOrder order, long lots, long price) {
         boolean longSide = order.buy == order.opening;
         long addedLots = order.opening ? lots : -lots;
         removeLots(order, lots);
@@ -182,7 +182,6 @@ final class IdealExchange {
                 lots,
                 referenceData.computeLotValue(order.contract, price));
         closes.addHeldLots(order.account, order.contract, longSide, addedLots);
-        marks.publishMarks(this::setMark);
         accounts[order.account].invalidatePortfolio();
         refreshIfWatched(getFunds(order.account));
     }
@@ -264,7 +263,7 @@ final class IdealExchange {
         }
     }
 
-    private void setMark(int contract, long price) {
+    void setMark(int contract, long price) {
         if (calculator.getMark(contract) != price) {
             calculator.setMark(contract, price);
             deferredReserves.invalidateMarks();

@@ -1,72 +1,51 @@
 package io.tidemark.audit.history;
 
-import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Exchange;
-import io.tidemark.margin.MarkCalculator;
-import io.tidemark.margin.MarkEvents;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.prices.MarkTable;
+import io.tidemark.margin.prices.PriceMath;
 import io.tidemark.workload.history.HistoryRow;
-import java.util.stream.IntStream;
-import org.agrona.collections.Long2ObjectHashMap;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2LongHashMap;
 
-/** The marks that follow from fills and operators' marks in the order of a history, without delay. */
-public final class IdealMarks {
-    private record Fill(int account, boolean isOpening) {}
+/**
+ * The marks that follow from the orders, fills and operators' marks of a history. It rebuilds the books and polls them without delay, so a
+ * wrong or late mark of the cluster excuses no rejection.
+ */
+final class IdealMarks {
+    private static final long POLL_INTERVAL_US = TimeUnit.NANOSECONDS.toMicros(MarkTable.POLL_INTERVAL_NS);
+    private static final long NO_ACCOUNT = -1;
 
     private final ReferenceData referenceData;
-    private final MarkCalculator calculator;
-    private final Listener listener;
-    private final long[] openInterests;
+    private final IdealExchange ideal;
+    private final MarkTable table;
 
-    /** By trade id, a fill whose other side is not known yet. */
-    private final Long2ObjectHashMap<Fill> firstFills = new Long2ObjectHashMap<>();
+    /** By trade id, the account of a fill whose other side is not known yet. */
+    private final Long2LongHashMap firstAccounts = new Long2LongHashMap(NO_ACCOUNT);
 
-    private long eventCount;
+    /** By {@code 2 * contract} for bids and the next index for offers: the lots since the contract's operator's mark, by price. */
+    private final Long2LongCounterMap[] sides;
 
-    /** Receives each mark that may have changed. */
-    @FunctionalInterface
-    public interface Listener {
-        void setMark(int contract, long price);
-    }
+    /** By contract, the count of its operators' marks. */
+    private final int[] markCounts;
 
-    public IdealMarks(Exchange exchange, Listener listener) {
+    /** The contracts with trades or changed orders since the last poll. */
+    private final BitSet changedContracts = new BitSet();
+
+    private long nextPollUs = Long.MIN_VALUE;
+
+    IdealMarks(Exchange exchange, IdealExchange ideal) {
         referenceData = exchange.referenceData();
-        this.listener = listener;
-        calculator = new MarkCalculator(exchange);
-        openInterests = exchange.computeOpenInterests();
-    }
-
-    public void addOperatorMark(int contract, long price) {
-        long stamp = ++eventCount;
-        MarkEvents events = calculator.getEvents();
-        events.recordOpenInterest(contract, stamp, openInterests[contract], price);
-        calculator.recordOperatorMark(
-                contract, new Anchor(/* closedDay= */ 0, stamp, stamp, price, openInterests[contract]));
-        IntStream.of(events.getContracts(events.getProduct(contract))).forEach(calculator::reviseAnchor);
-        publishMarks(contract);
-    }
-
-    /** A trade counts with its second fill, which tells whether the two sides are independent. */
-    public void addFill(long tradeId, int account, int contract, boolean isOpening, long price, long lots) {
-        Fill first = firstFills.remove(tradeId);
-        if (first == null) {
-            firstFills.put(tradeId, new Fill(account, isOpening));
-            return;
-        }
-        openInterests[contract] =
-                MarkCalculator.addOpenInterest(openInterests[contract], lots, first.isOpening(), isOpening);
-        if (MarkCalculator.areIndependent(referenceData, first.account(), account)) {
-            calculator.recordTrade(
-                    contract, /* closedDay= */ 0, ++eventCount, price, Math.toIntExact(lots), openInterests[contract]);
-            publishMarks(contract);
-        }
-    }
-
-    private void publishMarks(int contract) {
-        for (int related :
-                calculator.getEvents().getContracts(calculator.getEvents().getProduct(contract))) {
-            listener.setMark(related, calculator.computeMark(related));
-        }
+        this.ideal = ideal;
+        table = new MarkTable(referenceData, exchange.computeOpenInterests(), owner -> true);
+        markCounts = new int[referenceData.getContractCount()];
+        sides = Stream.generate(() -> new Long2LongCounterMap(0))
+                .limit(2L * markCounts.length)
+                .toArray(Long2LongCounterMap[]::new);
     }
 
     /** Returns whether an engine accepts the sent {@code mark} row. */
@@ -74,5 +53,97 @@ public final class IdealMarks {
         int contract = referenceData.findContract(mark.contract());
         return contract != ReferenceData.NOT_FOUND
                 && referenceData.getContract(contract).isValidMark(mark.price());
+    }
+
+    /** Runs the polls up to {@code timeUs}. As at an engine, the first event after an idle period is polled at once. */
+    void advanceTime(long timeUs) {
+        while (nextPollUs < timeUs) {
+            if (nextPollUs == Long.MIN_VALUE || (changedContracts.isEmpty() && table.isSettled())) {
+                nextPollUs = timeUs;
+            } else {
+                ideal.setTime(nextPollUs);
+                pollBooks();
+                nextPollUs += POLL_INTERVAL_US;
+            }
+        }
+    }
+
+    void addOperatorMark(int contract, long price) {
+        markCounts[contract]++;
+        sides[2 * contract].clear();
+        sides[2 * contract + 1].clear();
+        table.getReport(contract).trades.clear();
+        changedContracts.set(contract);
+        table.setOperatorMark(contract, price, /* isWholeProduct= */ false);
+        ideal.applyOperatorMark(contract, price);
+    }
+
+    /** Follows a new version of an order that can rest. One that loses its priority counts as new. */
+    void addVersion(IdealOrder order, long price) {
+        if (price != order.quotedPrice || order.getOpenLots() > order.quotedLots) {
+            setQuotedLots(order, 0);
+            order.quotedPrice = price;
+            order.quotedMarkCount = markCounts[order.contract];
+        }
+        setQuotedLots(order, order.getOpenLots());
+    }
+
+    /** Follows a fill or a cancel. */
+    void reduceOrder(IdealOrder order) {
+        setQuotedLots(order, Math.min(order.quotedLots, order.getOpenLots()));
+    }
+
+    /** A trade counts with its second fill, which tells whether the two sides are independent. */
+    void addFill(IdealOrder order, long tradeId, long price, long lots) {
+        reduceOrder(order);
+        long firstAccount = firstAccounts.remove(tradeId);
+        if (firstAccount == NO_ACCOUNT) {
+            firstAccounts.put(tradeId, order.account);
+        } else if (MarkTable.areIndependent(referenceData, (int) firstAccount, order.account)) {
+            table.getReport(order.contract).trades.addTrade(price, lots);
+            changedContracts.set(order.contract);
+        }
+    }
+
+    private void setQuotedLots(IdealOrder order, long lots) {
+        if (lots != order.quotedLots && order.quotedMarkCount == markCounts[order.contract]) {
+            sides[2 * order.contract + (order.buy ? 0 : 1)].addAndGet(order.quotedPrice, lots - order.quotedLots);
+            changedContracts.set(order.contract);
+        }
+        order.quotedLots = lots;
+    }
+
+    private void pollBooks() {
+        changedContracts.stream()
+                .forEach(contract -> table.updateReport(
+                        contract,
+                        findDepthPrice(contract, /* isBuy= */ true),
+                        findDepthPrice(contract, /* isBuy= */ false),
+                        table.getReport(contract).settledOpenInterest));
+        changedContracts.clear();
+        for (int engine = 0; engine < referenceData.getEngineCount(); engine++) {
+            table.beginPoll(engine);
+            table.applyReports(engine, /* isCurrentDay= */ true);
+        }
+        for (int contract = 0; contract < markCounts.length; contract++) {
+            ideal.setMark(contract, table.getPrices(contract).mark);
+        }
+    }
+
+    private long findDepthPrice(int contract, boolean isBuy) {
+        Long2LongCounterMap lotsByPrice = sides[2 * contract + (isBuy ? 0 : 1)];
+        long[] prices = new long[lotsByPrice.size()];
+        int[] count = {0};
+        lotsByPrice.forEach((price, lots) -> prices[count[0]++] = price);
+        Arrays.sort(prices);
+        long missingLots = table.getReport(contract).getVolume();
+        for (int depth = 0; depth < prices.length; depth++) {
+            long price = prices[isBuy ? prices.length - 1 - depth : depth];
+            missingLots -= lotsByPrice.get(price);
+            if (missingLots <= 0) {
+                return price;
+            }
+        }
+        return isBuy ? -PriceMath.INFINITY : PriceMath.INFINITY;
     }
 }

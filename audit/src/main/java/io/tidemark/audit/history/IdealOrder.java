@@ -18,6 +18,11 @@ final class IdealOrder {
     /** What each lot of a close leaves to its released margin. */
     long unfrozenLotLoss;
 
+    // Its entry in the book of the IdealMarks, which counts until the contract's next operator's mark.
+    long quotedPrice;
+    long quotedLots;
+    int quotedMarkCount;
+
     // Looked up on first use: the member's limit if the order opens, and otherwise the position that it closes.
     @Nullable
     Headroom memberLimit;

@@ -1,14 +1,14 @@
 package io.tidemark.audit.log;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.FeedProbeDecoder;
-import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
-import io.tidemark.protocol.wire.MarkProbeDecoder;
-import io.tidemark.protocol.wire.MarkSyncDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
+import io.tidemark.protocol.wire.PollAgesDecoder;
+import io.tidemark.protocol.wire.PollDecoder;
+import io.tidemark.protocol.wire.PollResponseDecoder;
+import io.tidemark.protocol.wire.PriceProbeDecoder;
 import io.tidemark.replication.channel.MessageFrames;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -72,15 +72,15 @@ final class ChannelDigest {
                 .findFirst();
     }
 
-    /** Leases and probes move no credit, and an idle cluster always has some in transit. */
+    /** Leases, probes and polls move no credit, and an idle cluster always has some in transit. */
     private static boolean isPeriodic(int templateId) {
         return switch (templateId) {
             case LeaseRequestDecoder.TEMPLATE_ID,
                     LeaseGrantDecoder.TEMPLATE_ID,
-                    FeedProbeDecoder.TEMPLATE_ID,
-                    FeedProgressDecoder.TEMPLATE_ID,
-                    MarkProbeDecoder.TEMPLATE_ID,
-                    MarkSyncDecoder.TEMPLATE_ID,
+                    PriceProbeDecoder.TEMPLATE_ID,
+                    PollAgesDecoder.TEMPLATE_ID,
+                    PollDecoder.TEMPLATE_ID,
+                    PollResponseDecoder.TEMPLATE_ID,
                     PeerProbeDecoder.TEMPLATE_ID,
                     PeerReportDecoder.TEMPLATE_ID -> true;
             default -> false;

@@ -10,10 +10,11 @@ import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
-import io.tidemark.protocol.wire.MarkAnchorDecoder;
+import io.tidemark.protocol.wire.MarkConfirmationDecoder;
 import io.tidemark.replication.Outbox;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2LongCounterMap;
@@ -33,10 +34,6 @@ final class EngineChecker extends GroupChecker {
     private final TradingHalts halts;
     private final int[] firstUnfencedEpochs;
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
-    private final MarkAnchorDecoder anchorDecoder = new MarkAnchorDecoder();
-
-    /** By contract. An engine may send an anchor again, and relays those of other engines. */
-    private final Long2LongCounterMap lastAnchorStamps = new Long2LongCounterMap(0);
 
     private @Nullable Trade oneSidedTrade;
     private long operatorMarkCount;
@@ -65,6 +62,7 @@ final class EngineChecker extends GroupChecker {
         return engine;
     }
 
+    /** Confirmations and settlements count too, because a history lacks them. */
     long getOperatorMarkCount() {
         return operatorMarkCount;
     }
@@ -92,13 +90,8 @@ final class EngineChecker extends GroupChecker {
                         destinationGroup,
                         Messages.wrapDecoder(new EpochFencedDecoder(), buffer, offset)
                                 .epoch());
-            case MarkAnchorDecoder.TEMPLATE_ID -> {
-                MarkAnchorDecoder anchor = Messages.wrapDecoder(anchorDecoder, buffer, offset);
-                if (isOwnContract(anchor.contract()) && anchor.stamp() > lastAnchorStamps.get(anchor.contract())) {
-                    lastAnchorStamps.put(anchor.contract(), anchor.stamp());
-                    operatorMarkCount++;
-                }
-            }
+            case MarkConfirmationDecoder.TEMPLATE_ID, DayClosedDecoder.TEMPLATE_ID ->
+                operatorMarkCount += destinationGroup == cluster.layout().getShardGroup(0) ? 1 : 0;
             default -> {
                 balances.observeSent(buffer, offset);
                 lots.observeMessage(destinationGroup, buffer, offset);
@@ -175,11 +168,6 @@ final class EngineChecker extends GroupChecker {
                     requiredCents);
         }
         balances.addAmounts(funds, 0, -fill.topUpAmount(), 0);
-    }
-
-    private boolean isOwnContract(int contract) {
-        return engine.getReferenceData().getContract(contract).engine()
-                == cluster.layout().getIndexInRole(group);
     }
 
     private void checkTradeIsComplete() {

@@ -194,8 +194,9 @@ final class ContractMark {
         boolean isProportional = hasPositivePrices() && lead.hasPositivePrices();
         long numerator = isProportional ? terms.settlementPrice() : 1;
         long denominator = isProportional ? lead.terms.settlementPrice() : 1;
-        long divisor =
-                BigInteger.valueOf(numerator).gcd(BigInteger.valueOf(denominator)).longValue();
+        long divisor = BigInteger.valueOf(numerator)
+                .gcd(BigInteger.valueOf(denominator))
+                .longValue();
         scaleNumerator = numerator / divisor;
         scaleDenominator = denominator / divisor;
     }

@@ -53,7 +53,8 @@ public final class MarkTable {
             addContract(contract);
         }
         ownedProducts = Arrays.stream(marksByProduct).filter(Objects::nonNull).toArray(ProductMarks[]::new);
-        ownedContracts = IntStream.range(0, reports.length).filter(this::isOwned).toArray();
+        ownedContracts =
+                IntStream.range(0, reports.length).filter(this::isOwned).toArray();
         updateVolumes();
         selectLeads();
     }
@@ -143,7 +144,8 @@ public final class MarkTable {
     public IntStream listActiveContracts(int product) {
         return IntStream.of(ownedContracts)
                 .filter(contract -> !getMark(contract).isExpired
-                        && (product == ReferenceData.NOT_FOUND || getMark(contract).terms.product() == product));
+                        && (product == ReferenceData.NOT_FOUND
+                                || getMark(contract).terms.product() == product));
     }
 
     /** The caller then confirms the marked contracts. */
@@ -154,6 +156,12 @@ public final class MarkTable {
     /** Reduces the contract's range to its mark. */
     public void confirmMark(int contract) {
         getMark(contract).confirmMark();
+    }
+
+    /** Completes the import of an earlier release's marks, which have no leads or spreads. */
+    public void measureSpreads() {
+        selectLeads();
+        Arrays.stream(ownedProducts).forEach(ProductMarks::rebaseSpreads);
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -202,7 +210,8 @@ public final class MarkTable {
         }
         for (int contract = 0; contract < reports.length; contract++) {
             Contract terms = referenceData.getContract(contract);
-            long weightedLots = referenceData.getProduct(terms.product()).markVolume() * largestWeights[terms.product()];
+            long weightedLots =
+                    referenceData.getProduct(terms.product()).markVolume() * largestWeights[terms.product()];
             int volume = (int) Math.min(Bounds.MAX_MARK_VOLUME, (weightedLots + terms.weight() - 1) / terms.weight());
             reports[contract].setVolume(volume);
             if (isOwned(contract)) {

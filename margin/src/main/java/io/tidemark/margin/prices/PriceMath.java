@@ -27,7 +27,8 @@ public final class PriceMath {
             return value;
         }
         boolean overflows = (double) magnitude * numerator / denominator > INFINITY * 0.999;
-        return Long.signum(value) * (overflows ? INFINITY : MarginMath.multiplyDivide(magnitude, numerator, denominator));
+        return Long.signum(value)
+                * (overflows ? INFINITY : MarginMath.multiplyDivide(magnitude, numerator, denominator));
     }
 
     /** Rounds to the nearest multiple of {@code tickSize}, and a tie upward. */

@@ -194,7 +194,8 @@ final class ProductMarks {
                 if (lead.value != previousValue) {
                     mark.followLead(previousValue, lead.value);
                 }
-                mark.limitProvisionalSpread(Math.min(0, add(floor, -lead.value)), Math.max(0, add(ceiling, -lead.value)));
+                mark.limitProvisionalSpread(
+                        Math.min(0, add(floor, -lead.value)), Math.max(0, add(ceiling, -lead.value)));
                 mark.isReportDue = true;
             }
         }

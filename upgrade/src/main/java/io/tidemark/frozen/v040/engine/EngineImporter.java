@@ -26,7 +26,7 @@ public final class EngineImporter {
         getField(engine, "dayCloser", DayCloser.class).writeSnapshot(output);
         getField(engine, "requests", MarkRequests.class).writeSnapshot(output);
         getField(engine, "holder", Holder.class).writeSnapshot(output);
-        getField(engine, "marks", MarkPublisher.class).writeSnapshot(output);
+        new MarksSection(engine, output).writeSnapshot();
         getField(engine, "earlyMarks", EarlyMessages.class).writeSnapshot(output);
         getField(engine, "reporter", Reporter.class).writeSnapshot(output);
         getField(engine, "pacer", StepPacer.class).writeSnapshot(output);

@@ -25,9 +25,9 @@ public final class GatewayImporter {
                 .writeSnapshot(output);
         getField(gateway, "counters", GatewayCounters.class).writeSnapshot(output);
         getField(gateway, "leases", HeldLeases.class).writeSnapshot(output);
-        getField(gateway, "markProbes", MarkProbes.class).writeSnapshot(output);
+        PricesSection.writeProbes(getField(gateway, "markProbes", MarkProbes.class), output);
         getField(gateway, "credit", CreditCheck.class).writeSnapshot(output);
-        getField(gateway, "contracts", Contracts.class).writeSnapshot(output);
+        PricesSection.writeContracts(getField(gateway, "contracts", Contracts.class), output);
         getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
         getField(gateway, "orders", OrderTable.class).writeSnapshot(output);
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
