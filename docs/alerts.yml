@@ -100,6 +100,11 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} engines, so it withholds credit and withdrawals." }
+      - alert: TidemarkLeadIdle
+        expr: max(tidemark_idle_leads and tidemark_leader == 1) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The lead of {{ $value }} products is idle while other contracts trade. See `desk leads`, and roll with `desk lead`." }
       - alert: TidemarkCorrectionSlow
         expr: max by (group) (tidemark_correction_pass_seconds and tidemark_leader == 1) > 2
         labels: { severity: critical }

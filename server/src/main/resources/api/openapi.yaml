@@ -407,6 +407,59 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /leads:
+    get:
+      operationId: listLeads
+      summary: The contract that each product's marks follow
+      tags: [read_only]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/LeadPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: setLead
+      summary: Make a contract the lead of its product, until it expires
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewLead' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /products/{product}/mark-volume:
+    put:
+      operationId: setMarkVolume
+      summary: Set the full-size lots that trades or quotes need to move the marks
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/MarkVolume' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /mark-confirmations:
+    post:
+      operationId: confirmMarks
+      summary: Let withdrawals count on the current marks, without moving them
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/MarkConfirmation' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /products/{product}/halt:
     put:
       operationId: setProductHalt
@@ -1048,6 +1101,40 @@ components:
       required: [quantity]
       properties:
         quantity: { type: integer, format: int64 }
+    NewLead:
+      type: object
+      additionalProperties: false
+      required: [contract]
+      properties:
+        contract: { $ref: '#/components/schemas/Name' }
+    MarkVolume:
+      type: object
+      additionalProperties: false
+      required: [lots]
+      properties:
+        lots: { type: integer, format: int64, description: From 1 to 2000 }
+    MarkConfirmation:
+      type: object
+      additionalProperties: false
+      properties:
+        product: { type: [string, 'null'], description: All products if it is omitted }
+    Lead:
+      type: object
+      additionalProperties: false
+      required: [product, lead, designated, idle, mark_volume]
+      properties:
+        product: { $ref: '#/components/schemas/Name' }
+        lead: { $ref: '#/components/schemas/Name' }
+        designated: { type: boolean, description: Whether an operator has chosen the lead }
+        idle: { type: boolean, description: "Whether the product's other contracts are traded or quoted, and the lead is not" }
+        mark_volume: { type: integer, format: int64 }
+    LeadPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Lead' } }
+        next_cursor: { type: [string, 'null'] }
     LimitPage:
       type: object
       additionalProperties: false
@@ -1118,6 +1205,8 @@ components:
               member_limit: { type: integer, format: int64 }
               group_limit: { type: integer, format: int64 }
               max_order_quantity: { type: integer, format: int64 }
+              lead: { $ref: '#/components/schemas/Name' }
+              mark_volume: { type: integer, format: int64 }
         contracts:
           type: [array, 'null']
           items:

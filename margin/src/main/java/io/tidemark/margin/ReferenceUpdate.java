@@ -130,6 +130,14 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** Sets the full-size lots that move a product's marks. */
+    record SetMarkVolume(String product, long lots) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.updateProduct(product, current -> current.withMarkTerms(current.lead(), lots));
+        }
+    }
+
     /** Halts or resumes one product. */
     record SetProductHalt(String product, boolean isHalted) implements ContractUpdate {
         @Override

@@ -1,5 +1,6 @@
 package io.tidemark.margin;
 
+import io.tidemark.margin.ReferenceUpdate.SetMarkVolume;
 import io.tidemark.margin.ReferenceUpdate.AddAccount;
 import io.tidemark.margin.ReferenceUpdate.AddContract;
 import io.tidemark.margin.ReferenceUpdate.AddMember;
@@ -45,6 +46,7 @@ final class ReferenceUpdateCodec {
     private static final int ADD_SPREAD = 15;
     private static final int ADD_PRODUCT_WITH_MARK_TERMS = 30;
     private static final int SET_LEAD = 31;
+    private static final int SET_MARK_VOLUME = 32;
 
     private ReferenceUpdateCodec() {}
 
@@ -101,6 +103,10 @@ final class ReferenceUpdateCodec {
             boolean hasMarkTerms = !update.product().hasDefaultMarkTerms();
             output.writeByte(hasMarkTerms ? ADD_PRODUCT_WITH_MARK_TERMS : ADD_PRODUCT);
             ReferenceDataCodec.writeProduct(update.product(), hasMarkTerms, output);
+        } else if (source instanceof SetMarkVolume update) {
+            output.writeByte(SET_MARK_VOLUME);
+            output.writeUTF(update.product());
+            output.writeLong(update.lots());
         } else if (source instanceof SetLead update) {
             output.writeByte(SET_LEAD);
             output.writeUTF(update.contract());
@@ -136,6 +142,7 @@ final class ReferenceUpdateCodec {
             case EXPIRE_CONTRACT -> new ExpireContract(input.readUTF());
             case ADD_PRODUCT, ADD_PRODUCT_WITH_MARK_TERMS ->
                 new AddProduct(ReferenceDataCodec.readProduct(type == ADD_PRODUCT_WITH_MARK_TERMS, input));
+            case SET_MARK_VOLUME -> new SetMarkVolume(input.readUTF(), input.readLong());
             case SET_LEAD -> new SetLead(input.readUTF());
             case ADD_CONTRACT -> new AddContract(ReferenceDataCodec.readContract(input));
             case ADD_SPREAD -> new AddSpread(ReferenceDataCodec.readSpread(input));

@@ -46,12 +46,14 @@ final class FiguresCheck {
 
     private final ExchangeFiles exchange;
     private final Trades trades;
+    private final ClosingMarks closingMarks;
     private final Findings findings;
     private final Map<String, Expected> expectedByMember = new HashMap<>();
 
-    FiguresCheck(ExchangeFiles exchange, Trades trades, Findings findings) {
+    FiguresCheck(ExchangeFiles exchange, Trades trades, ClosingMarks closingMarks, Findings findings) {
         this.exchange = exchange;
         this.trades = trades;
+        this.closingMarks = closingMarks;
         this.findings = findings;
     }
 
@@ -76,12 +78,12 @@ final class FiguresCheck {
                 .forEach(order -> getExpected(order.position.account().member()).frozen += order.getFrozenCents());
         orders.computeUncertainFreezes().forEach((member, cents) -> getExpected(member).uncertainFrozen = cents);
         members.forEach(this::checkBalances);
-        if (exchange.contracts.values().stream().map(trades::findFinalMark).allMatch(Optional::isPresent)) {
+        if (exchange.contracts.values().stream().map(closingMarks::findMark).allMatch(Optional::isPresent)) {
             valuePositions(orders.getHeldLots());
             members.forEach(this::checkValuation);
         } else {
             findings.addNote(
-                    "profit and requirement are not checked, because the history does not order the last trades and marks");
+                    "profit and requirement are not checked, because the history does not end with a mark of every contract");
         }
     }
 
@@ -158,7 +160,7 @@ final class FiguresCheck {
     }
 
     private BigDecimal getMark(Contract contract) {
-        return trades.findFinalMark(contract).orElseThrow();
+        return closingMarks.findMark(contract).orElseThrow();
     }
 
     private long computeCash(String member) {

@@ -1,5 +1,6 @@
 package io.tidemark.verifier;
 
+import java.math.RoundingMode;
 import io.tidemark.verifier.ExchangeFiles.Account;
 import io.tidemark.verifier.ExchangeFiles.Contract;
 import io.tidemark.verifier.ExchangeFiles.Product;
@@ -15,10 +16,10 @@ import java.util.stream.Stream;
 
 /** The fills by trade, and the prices that can have been a contract's mark. */
 final class Trades {
+    private static final int PRICE_SCALE = 9;
+
     private final Map<Long, List<Fill>> fillsByTrade = new HashMap<>();
     private final Map<Product, List<Contract>> contractsByProduct;
-    private final Map<Product, ProductTrades> tradesByProduct = new HashMap<>();
-    private final Map<Contract, CsvRow> lastOperatorMarks = new HashMap<>();
     private final Map<Contract, BigDecimal> lowestPrices = new HashMap<>();
     private final Map<Contract, BigDecimal> highestPrices = new HashMap<>();
 
@@ -26,47 +27,31 @@ final class Trades {
     private final Map<Contract, BigDecimal> widenedLowerLimits = new HashMap<>();
     private final Map<Contract, BigDecimal> widenedUpperLimits = new HashMap<>();
 
-    private final Map<Contract, Long> carriedLongLots = new HashMap<>();
-    private final Map<Contract, Long> carriedShortLots = new HashMap<>();
-    private final Map<Contract, Optional<BigDecimal>> finalMarks = new HashMap<>();
-
     Trades(ExchangeFiles exchange) {
-        exchange.carriedLots.forEach((position, lots) ->
-                (position.isLong() ? carriedLongLots : carriedShortLots).merge(position.contract(), lots, Long::sum));
         contractsByProduct = exchange.contracts.values().stream().collect(Collectors.groupingBy(Contract::product));
     }
 
     void addFill(Fill fill) {
-        List<Fill> sides = fillsByTrade.computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>(2));
-        sides.add(fill);
-        Contract traded = fill.position().contract();
+        fillsByTrade.computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>(2)).add(fill);
         // A fill is collected at its own price, so the range includes the trades that move no mark.
-        for (Contract contract : listContracts(traded.product())) {
-            addPrice(contract, computeImpliedPrice(contract, traded, fill.price()));
-        }
-        if (sides.size() == 2) {
-            Fill first = sides.get(0);
-            long openInterestChange = (sides.stream().filter(Fill::isOpening).count() - 1) * fill.lots();
-            var trade = new ProductTrades.Trade(
-                    fill.price(),
-                    fill.lots(),
-                    openInterestChange,
-                    areIndependent(first.position().account(), fill.position().account()));
-            getTrades(traded.product())
-                    .addTrade(traded, fill.tradeId(), trade, Math.min(first.receivedUs(), fill.receivedUs()));
-        }
+        addProductMove(fill.position().contract(), fill.price());
     }
 
-    void addOperatorMark(Contract contract, CsvRow request) {
-        lastOperatorMarks.put(contract, request);
-        getTrades(contract.product()).addOperatorMark(contract);
-        addPrice(contract, request.getDecimal("price"));
+    /** Adds an accepted order or replace. A bid can only raise a mark, and an offer only lower it. */
+    void addOrder(Contract contract, CsvRow event) {
+        int direction = event.hasText("side", "buy") ? 1 : -1;
+        event.findDecimal("price")
+                .filter(price -> price.compareTo(contract.settlementPrice()) == direction)
+                .ifPresent(price -> addProductMove(contract, price));
+    }
+
+    void addOperatorMark(Contract contract, BigDecimal price) {
+        addPrice(contract, price);
     }
 
     /** The product's other marks follow their ratio to this price from then on, so the range of each is widened by the same move. */
     void addSettlementPrice(Contract settled, BigDecimal price) {
-        listContracts(settled.product())
-                .forEach(contract -> addPrice(contract, computeImpliedPrice(contract, settled, price)));
+        addProductMove(settled, price);
         addPrice(settled, price);
     }
 
@@ -99,26 +84,6 @@ final class Trades {
         return contract.computeLotMargin(BigDecimal.ZERO.max(lowest).min(highest));
     }
 
-    /**
-     * Returns nothing if the history does not order the events that decide the mark: the last trades of two engines, or a
-     * trade and the last operator's mark, which has no response, or the trades and a widening of the limits.
-     */
-    Optional<BigDecimal> findFinalMark(Contract contract) {
-        return finalMarks.computeIfAbsent(contract, this::computeFinalMark);
-    }
-
-    private Optional<BigDecimal> computeFinalMark(Contract contract) {
-        ProductTrades trades = getTrades(contract.product());
-        CsvRow mark = lastOperatorMarks.get(contract);
-        return mark == null
-                ? trades.findMark(contract)
-                        .filter(price -> !hasWidenedLimits(contract.product()))
-                        .filter(price -> listContracts(contract.product()).stream()
-                                .filter(lastOperatorMarks::containsKey)
-                                .noneMatch(trades::hasUnpublishedOpenInterest))
-                : mark.findDecimal("price").filter(price -> trades.areAllBefore(mark.getLong("time_us")));
-    }
-
     void checkSides(Findings findings) {
         for (List<Fill> sides : fillsByTrade.values()) {
             findings.checkRule(Promise.DURABILITY, sides.size() >= 2, "both sides of a trade get their fill", sides);
@@ -141,15 +106,20 @@ final class Trades {
                 && (first.isAtLimitPrice() || second.isAtLimitPrice());
     }
 
-    private boolean hasWidenedLimits(Product product) {
-        return listContracts(product).stream()
-                .anyMatch(contract ->
-                        widenedLowerLimits.containsKey(contract) || widenedUpperLimits.containsKey(contract));
+    private void addProductMove(Contract moved, BigDecimal price) {
+        for (Contract contract : contractsByProduct.getOrDefault(moved.product(), List.of())) {
+            addPrice(contract, computeImpliedPrice(contract, moved, price));
+        }
     }
 
-    /** Like {@link ProductTrades#computeImpliedPrice}, but stops at the widest limits of the history. */
-    private BigDecimal computeImpliedPrice(Contract contract, Contract traded, BigDecimal price) {
-        return ProductTrades.computeUnlimitedPrice(contract, traded, price)
+    /** Returns the price of {@code contract} that {@code price} of {@code moved} implies, within the widest limits of the history. */
+    private BigDecimal computeImpliedPrice(Contract contract, Contract moved, BigDecimal price) {
+        boolean isRatio = Stream.of(contract, moved)
+                .allMatch(each -> each.lowerLimit().signum() >= 0 && each.settlementPrice().signum() > 0);
+        BigDecimal unlimitedPrice = isRatio
+                ? contract.settlementPrice().multiply(price).divide(moved.settlementPrice(), PRICE_SCALE, RoundingMode.FLOOR)
+                : contract.settlementPrice().add(price.subtract(moved.settlementPrice()));
+        return unlimitedPrice
                 .max(widenedLowerLimits.getOrDefault(contract, contract.lowerLimit()))
                 .min(widenedUpperLimits.getOrDefault(contract, contract.upperLimit()));
     }
@@ -157,27 +127,5 @@ final class Trades {
     private void addPrice(Contract contract, BigDecimal price) {
         lowestPrices.merge(contract, price.min(contract.settlementPrice()), BigDecimal::min);
         highestPrices.merge(contract, price.max(contract.settlementPrice()), BigDecimal::max);
-    }
-
-    private static boolean areIndependent(Account first, Account second) {
-        return !first.member().equals(second.member())
-                && (first.group().isEmpty() || !first.group().equals(second.group()));
-    }
-
-    private List<Contract> listContracts(Product product) {
-        return contractsByProduct.getOrDefault(product, List.of());
-    }
-
-    private ProductTrades getTrades(Product product) {
-        return tradesByProduct.computeIfAbsent(product, key -> {
-            Map<Contract, Long> openInterests = new LinkedHashMap<>();
-            listContracts(product)
-                    .forEach(contract -> openInterests.put(
-                            contract,
-                            Math.max(
-                                    carriedLongLots.getOrDefault(contract, 0L),
-                                    carriedShortLots.getOrDefault(contract, 0L))));
-            return new ProductTrades(openInterests);
-        });
     }
 }

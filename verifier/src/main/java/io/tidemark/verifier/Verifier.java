@@ -21,6 +21,7 @@ public final class Verifier {
 
     private final Findings findings = new Findings();
     private final Trades trades;
+    private final ClosingMarks closingMarks = new ClosingMarks();
     private final RequestCheck requests = new RequestCheck(findings);
     private final Map<TransferKey, Long> appliedTransfers = new HashMap<>();
     private final ExchangeFiles exchange;
@@ -39,7 +40,7 @@ public final class Verifier {
         changes = new ContractChanges(exchange, TimeUnit.MICROSECONDS.convert(clockSkew));
         orders = new OrderCheck(exchange, trades, credit, changes, findings);
         deposits = new DepositCheck(exchange);
-        figures = new FiguresCheck(exchange, trades, findings);
+        figures = new FiguresCheck(exchange, trades, closingMarks, findings);
     }
 
     /** Reads the operators' changes of contracts, and the settlements. Must precede the histories. */
@@ -103,7 +104,8 @@ public final class Verifier {
             // A mark has no response, and an engine ignores an invalid one.
             Contract contract = exchange.contracts.get(row.getText("contract"));
             if (contract != null && contract.isValidMark(row.getDecimal("price"))) {
-                trades.addOperatorMark(contract, row);
+                trades.addOperatorMark(contract, row.getDecimal("price"));
+closingMarks.addOperatorMark(contract, row);
             }
         } else if (row.hasText("direction", "sent")) {
             requests.addRequest(row);
@@ -130,11 +132,23 @@ public final class Verifier {
         }
         if (isAccountEvent(row)) {
             orders.addEvent(row, request);
+            addMarketActivity(row);
         }
         if (row.hasText("type", "rejected")) {
             changes.checkRejection(row, request, findings);
         }
         deposits.addReceivedRow(row, request);
+    }
+
+    private void addMarketActivity(CsvRow event) {
+        boolean isOrder = event.hasText("type", "accepted") || event.hasText("type", "replaced");
+        if (isOrder || event.hasText("type", "filled")) {
+            Contract contract = event.resolveName("contract", exchange.contracts);
+            closingMarks.addActivity(contract, event);
+            if (isOrder) {
+                trades.addOrder(contract, event);
+            }
+        }
     }
 
     /** A retry is acknowledged again, and moves no money. */

@@ -464,6 +464,26 @@ class VerifierTest {
         assertThat(listViolations(verifier -> verifier.checkFigures(members))).isEmpty();
     }
 
+    @Test
+    void valuationNeedsMarksBehindTheLastOrderThatCanMoveOne() throws IOException {
+        script.sendRequest(Map.of(), "type=mark contract=X1 price=100");
+        script.sendRequest(Map.of(), "type=mark contract=X2 price=100");
+        script.placeOrder("B1", 20, "side=sell price=90");
+        String members = List.of(
+                        formatFigures("A", 100, 0, 1),
+                        formatFigures("B", 1_000, 200, 0),
+                        formatFigures("C", 1_000, 0, 0),
+                        formatFigures("P", 0, 0, 0))
+                .toString();
+        Findings findings = verifyScript(verifier -> verifier.checkFigures(members));
+        assertThat(findings.listViolatedPromises()).isEmpty();
+        assertThat(findings.getNotes()).singleElement().asString().contains("a mark of every contract");
+
+        script.sendRequest(Map.of(), "type=mark contract=X1 price=100");
+        script.sendRequest(Map.of(), "type=mark contract=X2 price=100");
+        assertThat(listViolations(verifier -> verifier.checkFigures(members))).contains(Promise.EXACTLY_ONCE);
+    }
+
     private void tradeLotsAtThirty(String account, int lots) {
         String amounts = "freeze_price=30 amount=" + 3 * lots;
         var sell = script.receiveRow(script.sendOrder("B1", lots, "side=sell price=30"), "type=accepted " + amounts);

@@ -10,6 +10,9 @@ import picocli.CommandLine.Command;
             TransferCommand.Deposit.class,
             TransferCommand.Withdraw.class,
             ControlCommands.SetMark.class,
+            MarkCommands.ConfirmMarks.class,
+            MarkCommands.SetLead.class,
+            MarkCommands.SetMarkVolume.class,
             ControlCommands.SetMarginRate.class,
             ControlCommands.SetPositionLimit.class,
             ControlCommands.SetMaxOrderSize.class,
@@ -42,6 +45,7 @@ import picocli.CommandLine.Command;
             ReportCommands.ListKillSwitches.class,
             ReportCommands.ListProducts.class,
             ReportCommands.ListContracts.class,
+            MarkCommands.ListLeads.class,
             ReportCommands.ListChanges.class,
             ReportCommands.PrintConsoleUrl.class
         })

@@ -180,6 +180,11 @@ public final class RiskDesk extends MemberQueries {
         return calls.callAuthority(new LedgerRequest.ListKillSwitches());
     }
 
+    /** Lists the lead of each product that has an unexpired contract. */
+    public List<ExchangeInfo.LeadInfo> listLeads() throws IOException {
+        return calls.callAuthority(new LedgerRequest.ListLeads());
+    }
+
     /** Returns the counters of all reachable groups combined, with the rejects by reason. */
     public Counters getCounters() throws IOException {
         return Counters.combine(calls.callReachable(

@@ -34,6 +34,7 @@ public final class ChangeSubjects {
     private static final String ORDER_SIZE = "order size of ";
     private static final String HALT = "halt of product ";
     private static final String MARGIN_RATE = "margin rate of ";
+    private static final String MARK_TERMS = "lead and mark volume of ";
 
     // The name of a contract follows.
     private static final String PRICE_LIMITS = "price limits of ";
@@ -50,7 +51,7 @@ public final class ChangeSubjects {
             var buffer = new UnsafeBuffer(message);
             int templateId = Messages.getTemplateId(buffer, 0);
             if (templateId == ReferenceChangeDecoder.TEMPLATE_ID) {
-                ExchangeSettings.decodeReferenceChange(buffer, 0).forEach(this::addSubjects);
+                ExchangeSettings.decodeReferenceChange(buffer, 0).forEach(update -> addSubjects(update, referenceData));
             } else if (templateId == MemberTokenDecoder.TEMPLATE_ID) {
                 writtenSubjects.add("token of member "
                         + Messages.wrapDecoder(new MemberTokenDecoder(), buffer, 0)
@@ -86,7 +87,7 @@ public final class ChangeSubjects {
         return setsMarginTerms;
     }
 
-    private void addSubjects(ReferenceUpdate update) {
+    private void addSubjects(ReferenceUpdate update, ReferenceData referenceData) {
         setsMarginTerms |= update.setsMarginTerms();
         isHalt = update instanceof ReferenceUpdate.SetMarketHalt || update instanceof ReferenceUpdate.SetProductHalt;
         if (update instanceof ReferenceUpdate.SetMarginRate) {
@@ -95,6 +96,10 @@ public final class ChangeSubjects {
         if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
             readSubjects.addAll(List.of(DAILY_PRICES, LISTING + limits.contract()));
             writtenSubjects.add(PRICE_LIMITS + limits.contract());
+        } else if (update instanceof ReferenceUpdate.SetLead lead) {
+            int product = referenceData.getContract(referenceData.requireContract(lead.contract())).product();
+            readSubjects.add(LISTING + lead.contract());
+            writtenSubjects.add(MARK_TERMS + referenceData.getProduct(product).name());
         } else {
             writtenSubjects.addAll(listWrittenSubjects(update));
         }
@@ -104,13 +109,15 @@ public final class ChangeSubjects {
         if (update instanceof ReferenceUpdate.AddProduct addition) {
             // Each setting has its own subject, so that a margin rate that waits for a settlement delays no halt.
             String product = addition.product().name();
-            return List.of(CONTRACTS, PARTIES, ORDER_SIZE + product, HALT + product, MARGIN_RATE + product);
+            return List.of(CONTRACTS, PARTIES, ORDER_SIZE + product, HALT + product, MARGIN_RATE + product, MARK_TERMS + product);
         } else if (update instanceof ReferenceUpdate.AddContract addition) {
             return List.of(CONTRACTS, LISTING + addition.contract().name());
         } else if (update instanceof ReferenceUpdate.SetMarginRate rate) {
             return List.of(MARGIN_RATE + rate.product());
         } else if (update instanceof ReferenceUpdate.SetMaxOrderQuantity size) {
             return List.of(ORDER_SIZE + size.product());
+        } else if (update instanceof ReferenceUpdate.SetMarkVolume volume) {
+            return List.of(MARK_TERMS + volume.product());
         } else if (update instanceof ReferenceUpdate.SetMarketHalt) {
             return List.of("halt of the market");
         } else if (update instanceof ReferenceUpdate.SetProductHalt halt) {

@@ -34,6 +34,12 @@ public final class CommandDescriptions {
             return describeMark(mark);
         } else if (command instanceof Command.SetProductMark mark) {
             return describeMark(new Command.SetMark(mark.contract(), mark.price())) + ", and move its whole product";
+        } else if (command instanceof Command.SetLead lead) {
+            return "Make " + formatName(lead.contract()) + " the lead of its product";
+        } else if (command instanceof Command.SetMarkVolume volume) {
+            return "Set the mark volume of " + formatName(volume.product()) + " to " + volume.lots();
+        } else if (command instanceof Command.ConfirmMarks confirmation) {
+            return "Confirm the marks of " + (confirmation.product() == null ? "all products" : "product " + formatName(confirmation.product()));
         } else if (command instanceof Command.SetMarginRate rate) {
             return "Set the margin rate of " + formatName(rate.product()) + " to "
                     + Decimals.format(rate.marginRate(), Bounds.RATE_SCALE);

@@ -50,6 +50,11 @@ public final class CommandPlanner {
             return markPlanner.planMark(mark, settings.getReferenceData());
         } else if (command instanceof Command.SetProductMark mark) {
             return markPlanner.planProductMark(mark, settings.getReferenceData());
+        } else if (command instanceof Command.SetLead lead) {
+            settings.getReferenceData().requireUnexpiredContract(lead.contract());
+            return planUpdates(List.of(new ReferenceUpdate.SetLead(lead.contract())));
+        } else if (command instanceof Command.SetMarkVolume volume) {
+            return planUpdates(List.of(new ReferenceUpdate.SetMarkVolume(volume.product(), volume.lots())));
         } else if (command instanceof Command.SetMarginRate rate) {
             return planUpdates(List.of(new ReferenceUpdate.SetMarginRate(rate.product(), rate.marginRate())));
         } else if (command instanceof Command.SetPositionLimit limit) {

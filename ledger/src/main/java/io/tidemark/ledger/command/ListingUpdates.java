@@ -1,5 +1,6 @@
 package io.tidemark.ledger.command;
 
+import java.util.stream.IntStream;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ListingRows;
@@ -62,6 +63,10 @@ final class ListingUpdates {
         }
         if (updates.isEmpty()) {
             throw new InvalidInputException("one of products, contracts and spreads must not be empty");
+        }
+        if (command.products().stream().anyMatch(row -> row.lead() != null)) {
+            ReferenceData updated = current.applyAll(updates);
+            IntStream.range(current.getProductCount(), updated.getProductCount()).forEach(updated::checkLead);
         }
         return updates;
     }

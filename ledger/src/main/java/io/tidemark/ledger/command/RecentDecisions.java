@@ -77,6 +77,7 @@ public final class RecentDecisions {
     private static boolean isBoundToTradingDay(Command command) {
         return command instanceof Command.SetMark
                 || command instanceof Command.SetProductMark
+                || command instanceof Command.ConfirmMarks
                 || command instanceof Command.SetPriceLimits
                 || command instanceof Command.SetCloseExemption
                 || command instanceof Command.ReleaseGains;
@@ -89,9 +90,13 @@ public final class RecentDecisions {
         } else if (command instanceof Command.SetHalt halt) {
             return List.of(halt.product() == null ? "halt of the market" : "halt of product " + halt.product());
         } else if (command instanceof Command.SetMark mark) {
-            return List.of(describeMarks(mark.contract(), referenceData));
+            return List.of("marks of " + getProductName(mark.contract(), referenceData));
         } else if (command instanceof Command.SetProductMark mark) {
-            return List.of(describeMarks(mark.contract(), referenceData));
+            return List.of("marks of " + getProductName(mark.contract(), referenceData));
+        } else if (command instanceof Command.SetLead lead) {
+            return List.of("lead of " + getProductName(lead.contract(), referenceData));
+        } else if (command instanceof Command.SetMarkVolume volume) {
+            return List.of("mark volume of " + volume.product());
         } else if (command instanceof Command.SetMarginRate rate) {
             return List.of("margin rate of " + rate.product());
         } else if (command instanceof Command.SetMaxOrderQuantity size) {
@@ -111,10 +116,10 @@ public final class RecentDecisions {
         return command instanceof Command.Settle ? List.of(TRADING_DAY) : List.of();
     }
 
-    private static String describeMarks(String contract, ReferenceData referenceData) {
+    private static String getProductName(String contract, ReferenceData referenceData) {
         int product = referenceData
                 .getContract(referenceData.requireContract(contract))
                 .product();
-        return "marks of " + referenceData.getProduct(product).name();
+        return referenceData.getProduct(product).name();
     }
 }

@@ -36,6 +36,19 @@ public sealed interface Command {
     /** Like {@link SetMark}, and moves the marks of the product's other contracts in proportion, in one step. */
     record SetProductMark(String contract, @Price long price) implements Command {}
 
+    /** Designates {@code contract} as the lead of its product, until it expires. Moves no mark. */
+    record SetLead(String contract) implements Command {}
+
+    /** Sets the full-size lots that trades or quotes need to move the product's marks. */
+    record SetMarkVolume(String product, long lots) implements Command {}
+
+    /**
+     * Confirms the published marks for withdrawals, as an operator's mark does, without moving them.
+     *
+     * @param product null for all products
+     */
+    record ConfirmMarks(@Nullable String product) implements Command {}
+
     record SetMarginRate(String product, @Rate long marginRate) implements Command {}
 
     /**
@@ -170,7 +183,14 @@ public sealed interface Command {
             @Cents long calendarCharge,
             long memberLimit,
             long groupLimit,
-            @JsonInclude(Include.NON_NULL) @Nullable Long maxOrderQuantity) {}
+            @JsonInclude(Include.NON_NULL) @Nullable Long maxOrderQuantity,
+            @JsonInclude(Include.NON_NULL) @Nullable String lead,
+            @JsonInclude(Include.NON_NULL) @Nullable Long markVolume) {
+        /** Creates a product with the default lead and mark volume. */
+        public NewProduct(String product, long marginRate, long calendarCharge, long memberLimit, long groupLimit, @Nullable Long maxOrderQuantity) {
+            this(product, marginRate, calendarCharge, memberLimit, groupLimit, maxOrderQuantity, null, null);
+        }
+    }
 
     /** A row of {@code contracts.csv}. {@code settlementPrice} stands for the price at the last settlement. */
     record NewContract(

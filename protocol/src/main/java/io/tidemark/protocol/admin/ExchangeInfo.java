@@ -76,6 +76,14 @@ public record ExchangeInfo(
     public record AccountInfo(
             String account, int accountIndex, String member, int memberIndex, int gateway, String group) {}
 
+    /**
+     * The contract that a product's marks follow.
+     *
+     * @param designated whether an operator has chosen the lead
+     * @param idle whether trades or quotes are moving the product's other contracts, and not the lead
+     */
+    public record LeadInfo(String product, String lead, boolean designated, boolean idle, long markVolume) {}
+
     public record KillSwitchInfo(Scope scope, String id) {}
 
     public record MemberLocation(int shard, List<Integer> gateways) {}

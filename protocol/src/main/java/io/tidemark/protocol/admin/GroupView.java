@@ -73,6 +73,8 @@ public interface GroupView {
 
         List<ExchangeInfo.KillSwitchInfo> listKillSwitches();
 
+        List<ExchangeInfo.LeadInfo> listLeads();
+
         LedgerProgress getProgress();
 
         long getLogTimeNs();

@@ -182,6 +182,14 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Lists the lead of each product that has an unexpired contract. */
+    record ListLeads() implements LedgerRequest<List<ExchangeInfo.LeadInfo>> {
+        @Override
+        public List<ExchangeInfo.LeadInfo> readFrom(LedgerView ledger) {
+            return ledger.listLeads();
+        }
+    }
+
     /** Reads the log time of a shard, which no clock step affects. */
     record GetLedgerTime() implements LedgerRequest<Long> {
         @Override

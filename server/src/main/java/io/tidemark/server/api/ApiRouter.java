@@ -42,6 +42,7 @@ public final class ApiRouter {
         ArchiveRoutes.addRoutes(api);
         ChangeRoutes.addRoutes(api);
         ListingRoutes.addRoutes(api);
+        MarkRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);
         new OverviewRoutes(context.sessions.getTopology()).addRoutes(api);
     }

@@ -145,7 +145,7 @@ final class QueryRoutes {
         }
     }
 
-    private static Response createList(List<?> rows) {
+    static Response createList(List<?> rows) {
         return createJson(new ClusterPage<>(rows, null));
     }
 
