@@ -100,6 +100,11 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} engines, so it withholds credit and withdrawals." }
+      - alert: TidemarkPricesStale
+        expr: max by (group) (tidemark_stale_contracts and tidemark_leader == 1) > 0 unless max by (group) (tidemark_stale_engines and tidemark_leader == 1) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} contracts, because two engines cannot reach each other." }
       - alert: TidemarkLeadIdle
         expr: max(tidemark_idle_leads and tidemark_leader == 1) > 0
         for: 1m

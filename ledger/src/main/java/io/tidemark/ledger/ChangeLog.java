@@ -90,8 +90,11 @@ final class ChangeLog {
         long timeUs = addChange(command.actor, key, description, Change.Status.IN_PROGRESS, "");
         commandsByKey.put(key, new CommandRecord(timeUs, command.getChecksum()));
         Command type = command.request.command();
-        Deque<String> keys =
-                type instanceof Command.SetMark || type instanceof Command.SetProductMark || type instanceof Command.ConfirmMarks ? markKeys : otherKeys;
+        Deque<String> keys = type instanceof Command.SetMark
+                        || type instanceof Command.SetProductMark
+                        || type instanceof Command.ConfirmMarks
+                ? markKeys
+                : otherKeys;
         keys.addLast(key);
         if (keys.size() > MAX_RECORD_COUNT) {
             changesByTime.remove(Objects.requireNonNull(commandsByKey.remove(keys.removeFirst()))

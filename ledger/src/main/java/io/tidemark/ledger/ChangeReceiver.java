@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.margin.Anchor;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
@@ -12,11 +11,11 @@ import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
-import io.tidemark.protocol.wire.CommandMarkDecoder;
+import io.tidemark.protocol.wire.ConfirmMarksDecoder;
 import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
-import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -34,7 +33,6 @@ final class ChangeReceiver {
 
     private final Shard shard;
     private final Marks marks;
-    private final CommandedMarks commandedMarks;
     private final Members members;
     private final Corrector corrector;
     private final PositionLimits limits;
@@ -48,7 +46,6 @@ final class ChangeReceiver {
     ChangeReceiver(
             Shard shard,
             Marks marks,
-            CommandedMarks commandedMarks,
             Members members,
             Corrector corrector,
             PositionLimits limits,
@@ -57,7 +54,6 @@ final class ChangeReceiver {
         this.gatewayPositions = gatewayPositions;
         this.shard = shard;
         this.marks = marks;
-        this.commandedMarks = commandedMarks;
         this.members = members;
         this.corrector = corrector;
         this.limits = limits;
@@ -74,20 +70,16 @@ final class ChangeReceiver {
                     gatewayPositions.onMarginTermsChange(
                             ExchangeSettings.decodeChangeNumber(buffer, offset), previousData);
                 }
+                marks.adoptReferenceData();
                 if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
-                    corrector.onListing(settlement.getTradingDay() - 1);
+                    corrector.onListing();
                 }
-                int limitVersion = ExchangeSettings.decodeLimitVersion(buffer, offset);
-                updates.forEach(update -> onReferenceUpdate(update, limitVersion));
+                updates.forEach(this::onReferenceUpdate);
                 members.adoptReferenceData();
             }
-            case MarkAnchorDecoder.TEMPLATE_ID -> {
-                MarkAnchorDecoder anchor = Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset);
-                marks.setListingAnchor(anchor.contract(), Anchor.fromMessage(anchor));
-                corrector.requestPass();
+            case OperatorMarkDecoder.TEMPLATE_ID, ConfirmMarksDecoder.TEMPLATE_ID -> {
+                // The engines' price sets and confirmations have their effect.
             }
-            case CommandMarkDecoder.TEMPLATE_ID ->
-                commandedMarks.addCommand(Messages.wrapDecoder(new CommandMarkDecoder(), buffer, offset));
             case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
@@ -142,14 +134,9 @@ final class ChangeReceiver {
         });
     }
 
-    private void onReferenceUpdate(ReferenceUpdate update, int limitVersion) {
+    private void onReferenceUpdate(ReferenceUpdate update) {
         if (update.setsMarginTerms()) {
             corrector.onMarginRateChange();
-        } else if (update instanceof ReferenceUpdate.SetPriceLimits priceLimits) {
-            int contract = shard.getReferenceData().requireContract(priceLimits.contract());
-            marks.onPriceLimits(contract, priceLimits.lowerLimit(), priceLimits.upperLimit(), limitVersion);
-            // Trades under the new limits may have arrived first.
-            corrector.onTrades(marks.getProduct(contract));
         } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
             changedResources.addAll(limits.applyDefault(defaultLimit));
         } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {

@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.margin.Anchor;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CorrectionNoticeEncoder;
@@ -43,7 +42,7 @@ final class Corrector {
     /** A periodic pass that takes longer than this becomes urgent. */
     private static final long MAX_PERIODIC_DURATION_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A trade is a large move if it changes a lot's value by this fraction of its margin since the last pass. */
+    /** A mark is a large move if it changes a lot's value by this fraction of its margin since the last pass. */
     private static final int LARGE_MOVE_DIVISOR = 4;
 
     /** Large moves shorten the interval by this factor, so that erratic trades cannot occupy the shard. */
@@ -69,9 +68,6 @@ final class Corrector {
     private boolean hasOperatorChange;
     private boolean hasLargeMove;
 
-    /** Of the latest pass that has ended. */
-    private Valuation completedValuation;
-
     /** The first version of the marks that has the current margin rates and spreads. */
     private long termsVersion;
 
@@ -91,60 +87,20 @@ final class Corrector {
         this.marks = marks;
         this.members = members;
         passValuation = marks.getValuation();
-        completedValuation = passValuation;
     }
 
-    /** Recomputes the marks of a product that has new trades. */
-    void onTrades(int product) {
-        for (int contract : marks.getContracts(product)) {
-            if (isLargeMove(contract, computeMoveSincePass(contract, marks.getPrice(contract)))) {
-                // Also without a reversal: a spread can be at its lowest while only one leg has moved.
-                marks.addJointMarks(contract, marks::getPrice);
-                break;
-            }
-        }
-        for (int contract : marks.getContracts(product)) {
-            long previousPrice = marks.getPrice(contract);
-            if (marks.updatePrice(contract)) {
-                long move = computeMoveSincePass(contract, marks.getPrice(contract));
-                long previousMove = computeMoveSincePass(contract, previousPrice);
-                if (isLargeMove(contract, move)) {
-                    hasLargeMove = true;
-                    marks.onLargeMove(product);
-                    addReversedPassMark(contract, move);
-                }
-                // A backlog can have a move and its reversal, with no pass in between.
-                if (isLargeMove(contract, previousMove)
-                        && Long.signum(move - previousMove) == -Long.signum(previousMove)) {
-                    marks.addMissedRange(contract, previousPrice, previousPrice, /* isSkipped= */ false);
-                }
-            }
+    /** Adopts the mark of a contract in a complete price set. */
+    void onPrice(int contract) {
+        if (marks.updatePrice(contract)) {
+            long move = shard.getReferenceData().computeLotValue(contract, marks.getPrice(contract))
+                    - passValuation.getLotValue(contract);
+            hasLargeMove |= MarginMath.roundDownToCents(Math.abs(move))
+                    >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
         }
     }
 
-    /** The members that a running pass has not reached are valued at later marks, so they miss the pass's own if {@code move} reverses them. */
-    private void addReversedPassMark(int contract, long move) {
-        long passMove = passValuation.getLotValue(contract) - completedValuation.getLotValue(contract);
-        if (isLargeMove(contract, passMove) && Long.signum(move) == -Long.signum(passMove)) {
-            long price = passValuation.getMark(contract);
-            marks.addMissedRange(contract, price, price, /* isSkipped= */ false);
-            marks.addJointMarks(contract, passValuation::getMark);
-        }
-    }
-
-    private long computeMoveSincePass(int contract, long price) {
-        return marks.computeLotValue(contract, price) - passValuation.getLotValue(contract);
-    }
-
-    boolean isLargeMove(int contract, long move) {
-        return MarginMath.roundDownToCents(Math.abs(move)) >= passValuation.getLotMargin(contract) / LARGE_MOVE_DIVISOR;
-    }
-
-    /** Applies an operator's mark or a settlement price, unless it is a repetition. */
-    void onAnchor(int contract, Anchor anchor, long wallTimeUs) {
-        if (!marks.setAnchor(contract, anchor)) {
-            return;
-        }
+    /** Follows a price set that an operator's mark or a settlement has caused. */
+    void onOperatorPrices(long wallTimeUs) {
         hasOperatorChange = true;
         if (noticeVersion == NO_NOTICE) {
             noticeWallTimeUs = wallTimeUs;
@@ -157,17 +113,15 @@ final class Corrector {
     }
 
     void onMarginRateChange() {
-        marks.onMarginRateChange();
+        marks.startVersion();
         termsVersion = marks.getVersion();
         hasOperatorChange = true;
     }
 
     /** A fill in a new contract can precede its member's revaluation, so every valuation in use learns of the contract at once. */
-    void onListing(int closedDay) {
-        marks.addContracts(closedDay);
+    void onListing() {
         members.listMembers().forEach(member -> member.valuation.addContracts(shard.getReferenceData()));
         passValuation.addContracts(shard.getReferenceData());
-        completedValuation.addContracts(shard.getReferenceData());
         if (revaluation != null) {
             revaluation.target.addContracts(shard.getReferenceData());
         }
@@ -283,7 +237,6 @@ final class Corrector {
         output.writeLong(noticeVersion);
         output.writeLong(noticeWallTimeUs);
         output.writeLong(noticeArrivalNs);
-        completedValuation.writeSnapshot(output, writtenVersions);
         output.writeLong(termsVersion);
     }
 
@@ -304,9 +257,6 @@ final class Corrector {
         noticeVersion = input.readLong();
         noticeWallTimeUs = input.readLong();
         noticeArrivalNs = input.readLong();
-        completedValuation = Snapshots.getVersion(input) >= 4
-                ? Valuation.readSnapshot(input, shard.getReferenceData(), readVersions)
-                : passValuation;
         termsVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
     }
 
@@ -356,12 +306,8 @@ final class Corrector {
 
     private void endPass() {
         isUrgent = false;
-        if (!marks.missed.isEmpty() || marks.missed.hasJointRanges() || marks.missed.hasDelayedChanges()) {
-            marks.missed.removeAppliedRanges(computeCorrectedVersion());
-        }
         if (isPassRunning) {
             isPassRunning = false;
-            completedValuation = passValuation;
             shard.getCounter(LedgerCounter.CORRECTION_PASS_MICROSECONDS)
                     .set(TimeUnit.NANOSECONDS.toMicros(shard.getNowNs() - passStartNs));
         }

@@ -1,16 +1,14 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
-import io.tidemark.margin.Anchor;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.prices.EventCounts;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.MarkAnchorDecoder;
-import io.tidemark.protocol.wire.MarkDecoder;
-import io.tidemark.protocol.wire.MarkRangeDecoder;
+import io.tidemark.protocol.wire.PriceProgressDecoder;
+import io.tidemark.protocol.wire.PriceSetDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -19,7 +17,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
-/** Applies the fills and marks that the engines report, and counts them per engine. */
+/** Applies the fills and price sets that the engines report, and counts them per engine. */
 final class EngineFeeds {
     private final Shard shard;
     private final Marks marks;
@@ -30,13 +28,9 @@ final class EngineFeeds {
     private final PositionLimits limits;
     private final GatewayPositions gatewayPositions;
     private final ReturnedLosses returnedLosses;
-    private final FeedOrder feedOrder;
     private final long[] fillCounts;
-    private final long[] markCounts;
+    private final EventCounts eventCounts;
     private final BitSet filledMembers = new BitSet();
-
-    /** The products with trades that their marks do not reflect yet. */
-    private final BitSet tradedProducts = new BitSet();
 
     EngineFeeds(
             Shard shard,
@@ -55,9 +49,8 @@ final class EngineFeeds {
         this.limits = limits;
         gatewayPositions = new GatewayPositions(shard, members, monitor);
         returnedLosses = new ReturnedLosses(shard, members);
-        feedOrder = new FeedOrder(shard, marks, feedMonitor, corrector);
         fillCounts = new long[shard.layout.engineCount()];
-        markCounts = new long[shard.layout.engineCount()];
+        eventCounts = new EventCounts(shard.layout.engineCount());
     }
 
     void onFill(int engineGroup, FillReportDecoder fill) {
@@ -82,10 +75,6 @@ final class EngineFeeds {
             }
             shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
             corrector.applyFill(member, fill);
-            FeedOrder.Range range = feedOrder.findLargeRange(engine, fill.contract());
-            if (range != null) {
-                member.unconfirmedGains.addOvertakenFill(member, fill, range, marks);
-            }
             gatewayPositions.onReport(fill);
             returnedLosses.onReport(fill);
             filledMembers.set(member.index);
@@ -110,82 +99,37 @@ final class EngineFeeds {
         gatewayPositions.updatePools();
     }
 
-    /** Applies a {@code Mark}, which only an engine of release 0.1.0 sent to shards. */
-    void onMark(MarkDecoder mark) {
-        corrector.onAnchor(mark.contract(), new Anchor(/* closedDay= */ 0, 0, 0, mark.price(), 0), mark.wallTimeUs());
-    }
-
-    /** A revision of a known mark confirms no gains again. */
-    void onAnchor(int sourceGroup, MarkAnchorDecoder message) {
-        int contract = message.contract();
-        Anchor anchor = Anchor.fromMessage(message);
-        if (!anchor.isSameMark(marks.getEvents().getAnchor(contract))) {
-            int engine = shard.layout.getIndexInRole(sourceGroup);
-            if (!anchor.isNewerThan(marks.getEvents().getAnchor(contract))) {
-                return;
-            }
-            if (feedMonitor.isStale(engine)) {
-                // Later fills of other engines may have arrived already.
-                marks.addMissedRange(contract, anchor.price(), anchor.price(), /* isSkipped= */ true);
-            }
-            feedOrder.applyAnchor(engine, contract, anchor, message.wallTimeUs());
-        } else if (marks.getEvents().setAnchor(contract, anchor)) {
-            tradedProducts.set(marks.getProduct(contract));
+    /** All marks of a price set change in one step, so a hedge shows no loss in between. */
+    void onPriceSet(DirectBuffer buffer, int offset) {
+        PriceSetDecoder priceSet = marks.priceSets.onPriceSet(buffer, offset, corrector::onPrice);
+        if (priceSet.complete() == Flag.TRUE && priceSet.fromOperator() == Flag.TRUE) {
+            corrector.onOperatorPrices(priceSet.wallTimeUs());
         }
     }
 
-    void onRange(MarkRangeDecoder range) {
-        marks.addMissedRange(range.contract(), range.lowest(), range.highest(), /* isSkipped= */ true);
-        marks.widenRangeSinceAnchor(
-                range.contract(), range.anchorStamp(), range.lowestSinceAnchor(), range.highestSinceAnchor());
-        corrector.requestPass();
-    }
-
-    void onTrade(DirectBuffer buffer, int offset) {
-        long stamp = marks.decodeTradeStamp(buffer, offset);
-        if (stamp > 0) {
-            feedOrder.onTrade(stamp);
-        }
-        tradedProducts.set(marks.addTrade(buffer, offset));
-    }
-
-    /** Ends one publication of an engine, so all contracts of a product move in one step. */
-    void onProgress(int engineGroup, FeedProgressDecoder progress) {
-        int engine = shard.layout.getIndexInRole(engineGroup);
-        feedOrder.applyTrades(engine, tradedProducts);
-        tradedProducts.clear();
-        markCounts[engine] = progress.markCount();
-        feedMonitor.onProgress(engine, progress.probeResponse() == Flag.TRUE);
-        if (progress.probeResponse() == Flag.TRUE) {
-            feedOrder.onProbeResponse(engine);
-            if (feedMonitor.getStaleCount() == 0) {
-                marks.missed.advanceEpoch(feedMonitor.computeConfirmedTimeNs());
-            }
-        }
+    void onProgress(int ownerGroup, PriceProgressDecoder progress) {
+        eventCounts.onProgress(shard.layout.getIndexInRole(ownerGroup), progress);
     }
 
     List<FeedPosition> listPositions() {
         return IntStream.range(0, fillCounts.length)
-                .mapToObj(engine -> new FeedPosition(fillCounts[engine], markCounts[engine]))
+                .mapToObj(engine -> new FeedPosition(
+                        fillCounts[engine], eventCounts.computeEventCount(engine, shard.getReferenceData())))
                 .toList();
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         Snapshots.writeLongs(output, fillCounts);
-        Snapshots.writeLongs(output, markCounts);
-        Snapshots.writeBits(output, tradedProducts);
+        eventCounts.writeSnapshot(output);
         feedMonitor.writeSnapshot(output);
-        feedOrder.writeSnapshot(output);
         gatewayPositions.writeSnapshot(output);
         returnedLosses.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readLongs(input, fillCounts);
-        Snapshots.readLongs(input, markCounts);
-        Snapshots.readBits(input, tradedProducts);
+        eventCounts.readSnapshot(input);
         feedMonitor.readSnapshot(input);
-        feedOrder.readSnapshot(input);
         gatewayPositions.readSnapshot(input);
         returnedLosses.readSnapshot(input);
     }

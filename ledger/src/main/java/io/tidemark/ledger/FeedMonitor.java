@@ -1,111 +1,74 @@
 package io.tidemark.ledger;
 
+import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.FeedProbeEncoder;
+import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 
 /**
- * Tracks how current the fills and marks of each engine are. The response to a probe follows everything that the engine
- * had committed when the probe was sent, so it also exposes a backlog, which a heartbeat would not. At most one probe
- * per engine is outstanding.
+ * Tracks how current each engine's fills and each contract's prices are. The response to a probe follows everything that the engine had
+ * committed when the probe was sent, so it also exposes a backlog, which a heartbeat would not.
  */
 final class FeedMonitor {
-    static final long PROBE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    /** While an engine is stale, the gateways are asked for their credit on it at this interval. */
+    static final long EXPOSURE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** A feed is stale after this much silence, or once a probe has been outstanding for this long. */
-    static final long STALE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(2);
-
-    private static final long NO_TIME = Long.MIN_VALUE;
+    final PriceProbes probes;
 
     private final Shard shard;
-    private final FeedProbeEncoder probeEncoder = new FeedProbeEncoder();
 
-    // By engine.
-    private final long[] outstandingProbeTimesNs;
-    private final long[] confirmedProbeTimesNs;
-    private final long[] staleDeadlinesNs;
-
+    /** The engines whose fills are stale. */
     private final BitSet staleEngines = new BitSet();
-    private long nextProbeNs = NO_TIME;
 
-    /** Whether {@link #staleEngines} changed in this entry. */
-    private boolean hasChanged;
+    /** The unexpired contracts whose fills or prices are stale. */
+    private final BitSet staleContracts = new BitSet();
 
-    /** The real time that the log time omits at a change of leader in this entry, as far as it matters. */
-    private long omittedNs = STALE_TIMEOUT_NS;
+    /** Neither set can change before this time. */
+    private long nextReviewNs;
 
-    FeedMonitor(Shard shard) {
+    private long nextExposureNs;
+
+    FeedMonitor(Shard shard, Marks marks) {
         this.shard = shard;
-        outstandingProbeTimesNs = new long[shard.layout.engineCount()];
-        Arrays.fill(outstandingProbeTimesNs, NO_TIME);
-        confirmedProbeTimesNs = outstandingProbeTimesNs.clone();
-        staleDeadlinesNs = outstandingProbeTimesNs.clone();
+        probes = new PriceProbes(shard.layout, marks.priceSets, shard.writer);
     }
 
-    void limitOmittedTime(long maxOmittedNs) {
-        omittedNs = Math.min(STALE_TIMEOUT_NS, maxOmittedNs);
-    }
-
-    /** Log time stops while the shard has no leader, and prices do not. So feeds and probes age by the omitted time. */
     void onLeaderChange() {
-        for (int engine = 0; nextProbeNs != NO_TIME && engine < staleDeadlinesNs.length; engine++) {
-            staleDeadlinesNs[engine] -= omittedNs;
-            if (outstandingProbeTimesNs[engine] != NO_TIME) {
-                outstandingProbeTimesNs[engine] -= omittedNs;
-            }
-            if (shard.getNowNs() >= staleDeadlinesNs[engine]) {
-                setStale(engine, true);
-            }
-            sendProbe(engine);
-        }
-        omittedNs = STALE_TIMEOUT_NS;
+        probes.onLeaderChange();
+        nextReviewNs = 0;
     }
 
-    void onProgress(int engine, boolean isProbeResponse) {
-        long nowNs = shard.getNowNs();
-        if (isProbeResponse) {
-            confirmedProbeTimesNs[engine] = outstandingProbeTimesNs[engine];
-            outstandingProbeTimesNs[engine] = NO_TIME;
-            if (nowNs - confirmedProbeTimesNs[engine] < STALE_TIMEOUT_NS) {
-                setStale(engine, false);
-            } else {
-                sendProbe(engine);
-            }
+    void onPollAges(int engineGroup, DirectBuffer buffer, int offset) {
+        probes.onResponse(engineGroup, buffer, offset);
+        if (hasStaleFeed()) {
+            nextReviewNs = 0;
         }
-        long probeNs = outstandingProbeTimesNs[engine];
-        staleDeadlinesNs[engine] = (probeNs == NO_TIME ? nowNs : probeNs) + STALE_TIMEOUT_NS;
     }
 
-    /** Returns whether the shard has all that {@code engine} had committed at {@code timeNs}. If not, it probes it. */
-    boolean requireCurrent(int engine, long timeNs) {
-        if (confirmedProbeTimesNs[engine] >= timeNs) {
+    /** Returns whether the shard has all fills that {@code engine} had committed at {@code timeNs}. If not, it probes it. */
+    boolean requireFills(int engine, long timeNs) {
+        if (probes.getAnsweredProbeTimeNs(engine) >= timeNs) {
             return true;
         }
-        sendProbe(engine);
+        probes.sendProbe(engine);
         return false;
     }
 
-    /** Returns the log time up to which the shard has all that the engines had committed. */
-    long computeConfirmedTimeNs() {
-        return Arrays.stream(confirmedProbeTimesNs).min().orElseThrow();
+    /** Like {@link #requireFills} for the contract's engine, and also requires a price set whose polls followed {@code timeNs}. */
+    boolean requireContract(int contract, long timeNs) {
+        ReferenceData data = shard.getReferenceData();
+        boolean hasFills = requireFills(data.getContract(contract).engine(), timeNs);
+        return (data.isExpired(contract) || probes.requirePolls(contract, timeNs)) && hasFills;
     }
 
-    /** Returns a log time that precedes all further events from {@code engine}. */
-    long getConfirmedTimeNs(int engine) {
-        return confirmedProbeTimesNs[engine];
-    }
-
-    boolean hasOutstandingProbe(int engine) {
-        return outstandingProbeTimesNs[engine] != NO_TIME;
-    }
-
-    boolean isStale(int engine) {
-        return staleEngines.get(engine);
+    boolean hasStaleFeed() {
+        return !staleEngines.isEmpty() || !staleContracts.isEmpty();
     }
 
     /** For reads only. */
@@ -113,67 +76,70 @@ final class FeedMonitor {
         return staleEngines;
     }
 
-    int getStaleCount() {
-        return staleEngines.cardinality();
+    /** For reads only. */
+    BitSet getStaleContracts() {
+        return staleContracts;
     }
 
-    /** Sends the periodic probes, and returns whether an engine became stale or current, or stays stale for another interval. */
+    /** Sends the periodic probes, and returns whether a feed became stale or current, or an engine stays stale for another interval. */
     boolean reviewFeeds() {
+        probes.endEntry();
         long nowNs = shard.getNowNs();
-        if (nextProbeNs == NO_TIME) {
-            Arrays.fill(staleDeadlinesNs, nowNs + STALE_TIMEOUT_NS);
+        boolean isChanged = nowNs >= nextReviewNs && updateStaleSets();
+        if (isChanged || (!staleEngines.isEmpty() && nowNs >= nextExposureNs)) {
+            nextExposureNs = nowNs + EXPOSURE_INTERVAL_NS;
+            return true;
         }
-        boolean isProbeDue = nowNs >= nextProbeNs;
-        for (int engine = 0; engine < staleDeadlinesNs.length; engine++) {
-            if (isProbeDue) {
-                sendProbe(engine);
-            }
-            if (nowNs >= staleDeadlinesNs[engine]) {
-                setStale(engine, true);
-            }
-        }
-        if (isProbeDue) {
-            nextProbeNs = nowNs + PROBE_INTERVAL_NS;
-        }
-        boolean isChanged = hasChanged || (isProbeDue && !staleEngines.isEmpty());
-        hasChanged = false;
-        return isChanged;
+        return false;
     }
 
     long getNextDeadlineNs() {
-        long deadlineNs = nextProbeNs;
-        for (int engine = 0; engine < staleDeadlinesNs.length; engine++) {
-            deadlineNs = isStale(engine) ? deadlineNs : Math.min(deadlineNs, staleDeadlinesNs[engine]);
-        }
-        return Math.max(0, deadlineNs);
+        return Math.min(
+                Math.min(probes.getNextDeadlineNs(), nextReviewNs),
+                staleEngines.isEmpty() ? StateMachine.NO_DEADLINE : nextExposureNs);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        Snapshots.writeLongs(output, outstandingProbeTimesNs);
-        Snapshots.writeLongs(output, confirmedProbeTimesNs);
-        Snapshots.writeLongs(output, staleDeadlinesNs);
+        probes.writeSnapshot(output);
         Snapshots.writeBits(output, staleEngines);
-        output.writeLong(nextProbeNs);
+        Snapshots.writeBits(output, staleContracts);
+        Snapshots.writeLongs(output, nextReviewNs, nextExposureNs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        Snapshots.readLongs(input, outstandingProbeTimesNs);
-        Snapshots.readLongs(input, confirmedProbeTimesNs);
-        Snapshots.readLongs(input, staleDeadlinesNs);
+        probes.readSnapshot(input);
         Snapshots.readBits(input, staleEngines);
-        nextProbeNs = input.readLong();
+        Snapshots.readBits(input, staleContracts);
+        nextReviewNs = input.readLong();
+        nextExposureNs = input.readLong();
     }
 
-    /** Has no effect while a probe is outstanding. */
-    void sendProbe(int engine) {
-        if (outstandingProbeTimesNs[engine] == NO_TIME) {
-            outstandingProbeTimesNs[engine] = shard.getNowNs();
-            shard.writer.send(shard.layout.getEngineGroup(engine), shard.writer.begin(probeEncoder));
+    private boolean updateStaleSets() {
+        nextReviewNs = shard.getNowNs() + PriceProbes.MAX_AGE_NS;
+        boolean isChanged = false;
+        for (int engine = 0; engine < shard.layout.engineCount(); engine++) {
+            isChanged |= updateStaleness(staleEngines, engine, probes.getAnsweredProbeTimeNs(engine));
         }
+        ReferenceData data = shard.getReferenceData();
+        for (int contract = 0; contract < data.getContractCount(); contract++) {
+            long currentTimeNs = Math.min(
+                    probes.getPollTimeNs(contract),
+                    probes.getAnsweredProbeTimeNs(data.getContract(contract).engine()));
+            isChanged |= updateStaleness(
+                    staleContracts, contract, data.isExpired(contract) ? shard.getNowNs() : currentTimeNs);
+        }
+        return isChanged;
     }
 
-    private void setStale(int engine, boolean isStale) {
-        hasChanged |= staleEngines.get(engine) != isStale;
-        staleEngines.set(engine, isStale);
+    /** Sets bit {@code index} if {@code currentTimeNs} is too old, and returns whether the bit changed. */
+    private boolean updateStaleness(BitSet staleSet, int index, long currentTimeNs) {
+        long expiryNs = currentTimeNs + PriceProbes.MAX_AGE_NS;
+        boolean isStale = shard.getNowNs() >= expiryNs;
+        if (!isStale) {
+            nextReviewNs = Math.min(nextReviewNs, expiryNs);
+        }
+        boolean isChanged = staleSet.get(index) != isStale;
+        staleSet.set(index, isStale);
+        return isChanged;
     }
 }

@@ -1,13 +1,11 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
-import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
-import io.tidemark.protocol.wire.MarkPublicationRequestEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -95,7 +93,7 @@ final class FundsMonitor {
         }
         isNewInterval |= hasNewReport;
         hasNewReport = false;
-        if (!isNewInterval && feeds.getStaleCount() == 0) {
+        if (!isNewInterval && feeds.getStaleEngines().isEmpty()) {
             return;
         }
         for (LedgerMember member : members.listMembers()) {
@@ -108,33 +106,25 @@ final class FundsMonitor {
     }
 
     boolean hasStaleFeed(LedgerMember member) {
-        return feeds.getStaleCount() > 0 && selectEngines(member).stream().anyMatch(feeds::isStale);
+        return feeds.hasStaleFeed()
+                && (listContracts(member).intersects(feeds.getStaleContracts())
+                        || (hasLentCredit(member) && !feeds.getStaleEngines().isEmpty()));
     }
 
-    /** Returns whether the engines that affect the member are current as of {@code timeNs}, and probes the others. */
+    /** Returns whether the fills and prices that affect the member are current as of {@code timeNs}, and probes for the others. */
     boolean requireCurrentFeeds(LedgerMember member, long timeNs) {
-        boolean areCurrent = true;
-        for (int engine : selectEngines(member).stream().toArray()) {
-            areCurrent &= feeds.requireCurrent(engine, timeNs);
+        boolean areCurrent = requireContracts(listContracts(member), timeNs);
+        for (int engine = 0; hasLentCredit(member) && engine < shard.layout.engineCount(); engine++) {
+            areCurrent &= feeds.requireFills(engine, timeNs);
         }
         return areCurrent;
     }
 
-    /** Like {@link #requireCurrentFeeds} for the engines of the member's products, but waits for no stale feed. */
+    /** Like {@link #requireCurrentFeeds} for the member's contracts alone, but waits for no stale one. */
     boolean requireCurrentMarks(LedgerMember member, long timeNs) {
-        boolean areCurrent = true;
-        for (int engine : selectHeldEngines(member).stream().toArray()) {
-            areCurrent &= feeds.isStale(engine) || feeds.requireCurrent(engine, timeNs);
-        }
-        return areCurrent;
-    }
-
-    /** Has the gateways get the marks that resize the member's close reserves. An engine may have sent a large move only to the shards. */
-    void requestMarkPublication(LedgerMember member) {
-        selectHeldEngines(member).stream()
-                .map(shard.layout::getEngineGroup)
-                .filter(shard.outbox::isResponsive)
-                .forEach(group -> shard.writer.send(group, shard.writer.begin(new MarkPublicationRequestEncoder())));
+        BitSet contracts = listContracts(member);
+        contracts.andNot(feeds.getStaleContracts());
+        return requireContracts(contracts, timeNs);
     }
 
     void reviewMembers(GatewayPositions gatewayPositions) {
@@ -199,46 +189,34 @@ final class FundsMonitor {
      * feed can hide a loss, so its amount covers that loss.
      */
     private void updateHold(LedgerMember member) {
-        long staleHold = feeds.getStaleCount() == 0
-                ? 0
-                : member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member));
+        long staleHold = feeds.hasStaleFeed()
+                ? member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member))
+                : 0;
         shard.lender.setHold(shard.getFundsPool(member), Math.max(member.withdrawalHold, staleHold));
     }
 
     private long computeStaleLoss(LedgerMember member) {
-        if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds.getStaleEngines())) {
-            staleExposure =
-                    new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines(), marks, earlierMarginRates);
+        if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds)) {
+            staleExposure = new StaleExposure(shard.getReferenceData(), feeds, marks, earlierMarginRates);
         }
         return staleExposure.computeLoss(member, members.getMemberPositions(), marks);
     }
 
-    /**
-     * Returns the engines of the products that the member holds. A shard sees no orders, so credit that is still lent out
-     * selects all engines.
-     */
-    private BitSet selectEngines(LedgerMember member) {
-        if (shard.getFundsPool(member).getOutstanding() == 0) {
-            return selectHeldEngines(member);
-        }
-        BitSet engines = new BitSet();
-        engines.set(0, shard.layout.engineCount());
-        return engines;
+    /** A shard sees no orders, so credit that is lent out may have filled on any engine. */
+    private boolean hasLentCredit(LedgerMember member) {
+        return shard.getFundsPool(member).getOutstanding() != 0;
     }
 
-    private BitSet selectHeldEngines(LedgerMember member) {
-        BitSet engines = new BitSet();
-        PositionStore positions = members.getMemberPositions();
-        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
-            if (positions.getEntryLongLots(member.index, entry) + positions.getEntryShortLots(member.index, entry)
-                    > 0) {
-                for (int contract :
-                        marks.getContracts(marks.getProduct(positions.getEntryContract(member.index, entry)))) {
-                    engines.set(shard.getReferenceData().getContract(contract).engine());
-                }
-            }
+    private BitSet listContracts(LedgerMember member) {
+        return member.unconfirmedFills.listContracts(member.index, members.getMemberPositions(), marks);
+    }
+
+    private boolean requireContracts(BitSet contracts, long timeNs) {
+        boolean areCurrent = true;
+        for (int contract = contracts.nextSetBit(0); contract >= 0; contract = contracts.nextSetBit(contract + 1)) {
+            areCurrent &= feeds.requireContract(contract, timeNs);
         }
-        return engines;
+        return areCurrent;
     }
 
     /** A fill looks like a loss at marks that are older than it, so a margin call starts only at the latest marks. */

@@ -55,6 +55,7 @@ import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
+import io.tidemark.protocol.wire.MarkConfirmationDecoder;
 import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.MarkRangeDecoder;
 import io.tidemark.protocol.wire.MarkSyncDecoder;
@@ -63,7 +64,10 @@ import io.tidemark.protocol.wire.OpenInterestDecoder;
 import io.tidemark.protocol.wire.OpenInterestLevelDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
+import io.tidemark.protocol.wire.PollAgesDecoder;
 import io.tidemark.protocol.wire.PositionQueryDecoder;
+import io.tidemark.protocol.wire.PriceProgressDecoder;
+import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
 import io.tidemark.protocol.wire.RelayRequestDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
@@ -96,12 +100,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final CreditRequestDecoder creditRequestDecoder = new CreditRequestDecoder();
     private final FillAckDecoder fillAckDecoder = new FillAckDecoder();
-    private final FeedProgressDecoder progressDecoder = new FeedProgressDecoder();
+    private final PriceProgressDecoder progressDecoder = new PriceProgressDecoder();
     private final LeaseRequestDecoder leaseRequestDecoder = new LeaseRequestDecoder();
 
     private final Shard shard;
     private final Marks marks;
-    private final CommandedMarks commandedMarks;
     private final Members members;
     private final Corrector corrector;
     private final GrantedLeases leases;
@@ -131,12 +134,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             Outbox outbox,
             LedgerListener listener) {
         shard = new Shard(index, layout, exchange.referenceData(), opening, policy, outbox);
-        marks = new Marks(shard, exchange);
+        marks = new Marks(shard);
         members = new Members(shard, marks, exchange);
         corrector = new Corrector(shard, marks, members);
         leases = new GrantedLeases(shard);
         stepPermits = new GrantedStepPermits(shard);
-        feedMonitor = new FeedMonitor(shard);
+        feedMonitor = new FeedMonitor(shard, marks);
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);
         feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, monitor, limits);
@@ -148,13 +151,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         recorder = new ArchiveRecorder(shard, members, settlement);
         transfers.setAppliedListener(recorder::addTransfer);
         settlement.expiredPositions.setFillListener(recorder::addFill);
-        commandedMarks = new CommandedMarks(shard, marks, settlement::getTradingDay);
-        review = new SettlementReview(shard, commandedMarks, members, settlement);
-        receiver = new ChangeReceiver(
-                shard, marks, commandedMarks, members, corrector, limits, settlement, feeds.getGatewayPositions());
+        review = new SettlementReview(shard, marks, members, settlement);
+        receiver =
+                new ChangeReceiver(shard, marks, members, corrector, limits, settlement, feeds.getGatewayPositions());
         authority = new ChangeAuthority(
                 shard,
-                new CommandPlanner(shard.layout, shard.settings, commandedMarks, settlement::getTradingDay),
+                new CommandPlanner(shard.layout, shard.settings, marks::getPrice, settlement::getTradingDay),
                 review,
                 deficits,
                 new CarriedImbalance(exchange),
@@ -167,13 +169,14 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         shard.beginEntry(logTimeNs, wallTimeUs);
+        feedMonitor.probes.beginEntry(logTimeNs);
         leases.beginEntry();
         recorder.beginEntry();
     }
 
     @Override
     public void limitOmittedTime(long maxOmittedNs) {
-        feedMonitor.limitOmittedTime(maxOmittedNs);
+        feedMonitor.probes.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
@@ -219,15 +222,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 recorder.addFill(fillDecoder);
                 monitor.exposures.onFill(shard.layout.getIndexInRole(sourceGroup), fillDecoder.tradeId());
             }
-            case MarkTradeDecoder.TEMPLATE_ID,
-                    LeadTradeDecoder.TEMPLATE_ID,
-                    OpenInterestDecoder.TEMPLATE_ID,
-                    OpenInterestLevelDecoder.TEMPLATE_ID -> feeds.onTrade(buffer, offset);
+            case PriceSetDecoder.TEMPLATE_ID -> feeds.onPriceSet(buffer, offset);
+            case PollAgesDecoder.TEMPLATE_ID -> feedMonitor.onPollAges(sourceGroup, buffer, offset);
             case FillAckDecoder.TEMPLATE_ID ->
                 feeds.getGatewayPositions().onAck(Messages.wrapDecoder(fillAckDecoder, buffer, offset));
             case LossReturnDecoder.TEMPLATE_ID ->
                 feeds.getReturnedLosses().onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
-            case FeedProgressDecoder.TEMPLATE_ID ->
+            case PriceProgressDecoder.TEMPLATE_ID ->
                 feeds.onProgress(sourceGroup, Messages.wrapDecoder(progressDecoder, buffer, offset));
             case CreditRequestDecoder.TEMPLATE_ID, LimitDemandDecoder.TEMPLATE_ID -> {
                 shard.getCounter(LedgerCounter.CREDIT_REQUESTS_TOTAL).increment();
@@ -258,18 +259,23 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private void onRareMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         feeds.publishFills();
         switch (Messages.getTemplateId(buffer, offset)) {
-            case MarkAnchorDecoder.TEMPLATE_ID -> {
-                if (shard.layout.getRole(sourceGroup) == Role.ENGINE) {
-                    feeds.onAnchor(sourceGroup, Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset));
-                } else {
-                    receiver.onMessage(buffer, offset);
-                }
+            case MarkConfirmationDecoder.TEMPLATE_ID ->
+                marks.confirmFills(Messages.wrapDecoder(new MarkConfirmationDecoder(), buffer, offset)
+                        .contract());
+            case MarkAnchorDecoder.TEMPLATE_ID,
+                    MarkTradeDecoder.TEMPLATE_ID,
+                    LeadTradeDecoder.TEMPLATE_ID,
+                    OpenInterestDecoder.TEMPLATE_ID,
+                    OpenInterestLevelDecoder.TEMPLATE_ID,
+                    MarkRangeDecoder.TEMPLATE_ID,
+                    MarkDecoder.TEMPLATE_ID,
+                    MarkSyncDecoder.TEMPLATE_ID,
+                    RelayRequestDecoder.TEMPLATE_ID,
+                    FeedProgressDecoder.TEMPLATE_ID -> {
+                // In transit at an upgrade. The owners' first price sets replace them.
             }
             case TokenStatusDecoder.TEMPLATE_ID ->
                 shard.settings.getTokenRegistry().applyStatus(buffer, offset, shard.layout, Role.LEDGER, shard.writer);
-            case MarkRangeDecoder.TEMPLATE_ID ->
-                feeds.onRange(Messages.wrapDecoder(new MarkRangeDecoder(), buffer, offset));
-            case MarkDecoder.TEMPLATE_ID -> feeds.onMark(Messages.wrapDecoder(new MarkDecoder(), buffer, offset));
             case BarrierDecoder.TEMPLATE_ID ->
                 leases.onBarrier(
                         shard.layout.getIndexInRole(sourceGroup),
@@ -288,16 +294,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case StepPermitReturnDecoder.TEMPLATE_ID ->
                 stepPermits.onReturn(sourceGroup, Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset));
             case PositionQueryDecoder.TEMPLATE_ID -> members.sendPositionTotals(sourceGroup);
-            case MarkSyncDecoder.TEMPLATE_ID ->
-                marks.relay.respondToSync(
-                        sourceGroup,
-                        Messages.wrapDecoder(new MarkSyncDecoder(), buffer, offset)
-                                .syncId());
-            case RelayRequestDecoder.TEMPLATE_ID ->
-                marks.relay.relayEvents(
-                        shard.layout.getIndexInRole(sourceGroup),
-                        Messages.wrapDecoder(new RelayRequestDecoder(), buffer, offset)
-                                .engine());
             case ExposureReportDecoder.TEMPLATE_ID ->
                 monitor.onExposureReport(
                         sourceGroup, Messages.wrapDecoder(new ExposureReportDecoder(), buffer, offset));
@@ -425,7 +421,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         assembler.writeSnapshot(output);
         recorder.writeSnapshot(output);
         deficits.writeSnapshot(output);
-        commandedMarks.writeSnapshot(output);
     }
 
     @Override
@@ -450,7 +445,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         assembler.readSnapshot(input);
         recorder.readSnapshot(input);
         deficits.readSnapshot(input);
-        commandedMarks.readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {
@@ -519,7 +513,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     public Counters getCounters() {
         Map<String, Long> metrics = reports.collectMetrics();
         metrics.put("members_in_margin_call", (long) monitor.getMarginCallCount());
-        metrics.put("stale_engines", (long) feedMonitor.getStaleCount());
+        metrics.put("stale_engines", (long) feedMonitor.getStaleEngines().cardinality());
+        metrics.put("stale_contracts", (long) feedMonitor.getStaleContracts().cardinality());
         metrics.put("changes_in_progress", (long) authority.getRolloutCount());
         return new Counters(metrics, Map.of());
     }
@@ -612,6 +607,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public List<ExchangeInfo.KillSwitchInfo> listKillSwitches() {
         return reports.listKillSwitches();
+    }
+
+    @Override
+    public List<ExchangeInfo.LeadInfo> listLeads() {
+        return reports.listLeads();
     }
 
     @Override

@@ -21,7 +21,7 @@ final class LedgerMember {
     final WideSum profit = new WideSum();
 
     final WideSum requirement = new WideSum();
-    final UnconfirmedGains unconfirmedGains = new UnconfirmedGains();
+    final UnconfirmedFills unconfirmedFills = new UnconfirmedFills();
     Valuation valuation;
 
     /** What the member's oldest withdrawal withholds from grants. */
@@ -31,7 +31,7 @@ final class LedgerMember {
     long settlementGains;
 
     /**
-     * While a feed is stale, the least that the gateways have had on loan for that engine in the current probe interval. The freeze of an
+     * While a feed is stale, the least that the gateways have had on loan for that engine in the current exposure interval. The freeze of an
      * unreported fill stays on loan, so this covers all such fills before the interval, and excludes recalled idle credit.
      */
     long exposedCredit;
@@ -94,7 +94,7 @@ final class LedgerMember {
         output.writeLong(fillCount);
         output.writeLong(withdrawalHold);
         output.writeLong(denialVersion);
-        unconfirmedGains.writeSnapshot(output);
+        unconfirmedFills.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
@@ -110,6 +110,6 @@ final class LedgerMember {
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
         denialVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
-        unconfirmedGains.readSnapshot(input, referenceData.getContractCount(), valuation.version);
+        unconfirmedFills.readSnapshot(input);
     }
 }

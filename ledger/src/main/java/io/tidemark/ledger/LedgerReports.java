@@ -104,6 +104,23 @@ final class LedgerReports {
                 referenceData.isMarketHalted());
     }
 
+    List<ExchangeInfo.LeadInfo> listLeads() {
+        ReferenceData data = shard.getReferenceData();
+        return IntStream.range(0, data.getProductCount())
+                .map(marks.priceSets::findLead)
+                .filter(lead -> lead != ReferenceData.NOT_FOUND && !data.isExpired(lead))
+                .mapToObj(lead -> {
+                    int product = data.getContract(lead).product();
+                    return new ExchangeInfo.LeadInfo(
+                            data.getProduct(product).name(),
+                            data.getContract(lead).name(),
+                            data.findDesignatedLead(product) == lead,
+                            marks.priceSets.getPrices(lead).isIdleLead,
+                            data.getProduct(product).markVolume());
+                })
+                .toList();
+    }
+
     List<ExchangeInfo.KillSwitchInfo> listKillSwitches() {
         return Stream.of(Scope.values())
                 .flatMap(scope -> shard.settings
@@ -133,6 +150,9 @@ final class LedgerReports {
                 IntStream.range(0, shard.layout.gatewayCount())
                         .filter(leases::isLost)
                         .count());
+        metrics.put(
+                "idle_leads",
+                listLeads().stream().filter(ExchangeInfo.LeadInfo::idle).count());
         return metrics;
     }
 

@@ -148,22 +148,11 @@ final class Members {
             }
         }
         long lotValue = shard.getReferenceData().computeLotValue(contract, fill.price());
-        if (marks.hasLargeChange(marks.getProduct(contract), member.valuation.version)) {
-            member.unconfirmedGains.applyPendingMarks(member, fill, isLong ? lots : -lots, memberPositions, marks);
-        }
         accountPositions.addLots(account, contract, isLong, lots);
         memberPositions.addLots(member.index, contract, isLong, lots);
         long gainPerLongLot = member.valuation.getLotValue(contract) - lotValue;
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
-        member.unconfirmedGains.addFill(
-                marks.getProduct(contract),
-                contract,
-                member.valuation.version,
-                fill.tradeId(),
-                isLong ? lots : -lots,
-                gainPerLongLot);
-        member.unconfirmedGains.addRecentFill(
-                shard.getNowNs(), member.index, contract, isLong ? lots : -lots, lotValue, memberPositions, marks);
+        member.unconfirmedFills.addFill(contract, isLong ? lots : -lots, lotValue, marks);
         member.fillCount++;
     }
 
@@ -207,12 +196,8 @@ final class Members {
 
     /** Returns the part of the member's profit that does not count toward a withdrawal, in cents. */
     long computeUnconfirmedProfit(LedgerMember member) {
-        return member.unconfirmedGains.computeTotal(member.index, memberPositions, marks);
-    }
-
-    /** Precedes the member's move to {@code target}. */
-    void updateUnconfirmedGains(LedgerMember member, Valuation target) {
-        member.unconfirmedGains.applyValuation(member, target, memberPositions, marks);
+        return member.unconfirmedFills.computeUnconfirmedProfit(
+                member, memberPositions, marks, shard.getReferenceData());
     }
 
     /** Returns whether {@code target} has a new spread, or changes the lot margin of a contract that the member holds. */

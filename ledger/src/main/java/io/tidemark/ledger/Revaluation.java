@@ -70,7 +70,6 @@ final class Revaluation {
 
     void publishFigures() {
         members.addGain(member, member.valuation, target, member.profit);
-        members.updateUnconfirmedGains(member, target);
         member.requirement.copyFrom(requirement);
         member.valuation = target;
     }

@@ -4,13 +4,11 @@ import io.tidemark.ledger.command.ChangePlan;
 import io.tidemark.ledger.command.ChangeSubjects;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.ChangeEndEncoder;
 import io.tidemark.protocol.wire.Flag;
-import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -72,8 +70,6 @@ final class Rollout {
             if (group != shard.layout.getShardGroup(shard.index)) {
                 plan.messages().stream()
                         .map(UnsafeBuffer::new)
-                        .filter(message -> shard.layout.getRole(group) != Role.GATEWAY
-                                || Messages.getTemplateId(message, 0) != MarkAnchorDecoder.TEMPLATE_ID)
                         .forEach(message -> shard.outbox.send(group, message, 0, message.capacity()));
                 shard.writer.send(
                         group, shard.writer.begin(new ChangeEndEncoder()).changeNumber(changeNumber));

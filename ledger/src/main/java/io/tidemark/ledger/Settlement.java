@@ -194,7 +194,7 @@ final class Settlement {
         member.deposits = 0;
         member.withdrawals = 0;
         member.fillCount = 0;
-        member.unconfirmedGains.confirmAll();
+        member.unconfirmedFills.confirmAll();
         member.profit.addProduct(-profit, MarginMath.VALUE_UNITS_PER_CENT);
         members.addGain(member, closing, member.valuation, member.profit);
         monitor.onFiguresChanged(member);

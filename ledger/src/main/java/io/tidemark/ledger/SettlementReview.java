@@ -1,6 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.ledger.command.MarkSource;
 import io.tidemark.ledger.command.SettlementPrices;
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
@@ -37,7 +36,7 @@ final class SettlementReview {
     private static final int PRICES_PER_MESSAGE = 5_000;
 
     private final Shard shard;
-    private final MarkSource marks;
+    private final Marks marks;
     private final Members members;
     private final Settlement settlement;
 
@@ -47,7 +46,7 @@ final class SettlementReview {
     /** At shard 0, by group: why its latest verdict refuses the settlement. */
     private final NavigableMap<Integer, String> objectionsByGroup = new TreeMap<>();
 
-    SettlementReview(Shard shard, MarkSource marks, Members members, Settlement settlement) {
+    SettlementReview(Shard shard, Marks marks, Members members, Settlement settlement) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;

@@ -102,7 +102,6 @@ final class Shortfall {
     private boolean confirmExcess(Marks marks, Corrector corrector, FundsMonitor monitor) {
         if (confirmationTimeNs == StateMachine.NO_DEADLINE) {
             confirmationTimeNs = shard.getNowNs() + CONFIRMATION_DELAY_NS;
-            monitor.requestMarkPublication(member);
             requestReserveReleases();
         }
         if (shard.getNowNs() < confirmationTimeNs) {

@@ -7,32 +7,31 @@ import io.tidemark.margin.ReferenceData;
 import java.util.BitSet;
 import java.util.Map;
 
-/** Bounds the losses that one set of stale engines can hide from a shard. It is immutable. */
+/** Bounds the losses and the rise of the requirement that stale feeds can hide from a shard. It is immutable. */
 final class StaleExposure {
     private final ReferenceData referenceData;
     private final BitSet staleEngines;
+    private final BitSet staleContracts;
 
-    /** A trade on one engine can move the marks of the product's contracts on all engines. */
-    private final BitSet staleProducts = new BitSet();
-
-    /** The most that a fill on a stale engine can lose per cent of its freeze. */
+    /** The most that a fill on a stale engine can lose, and need as further margin, per cent of its freeze. */
     private final double maxLossRatio;
 
     /** @param earlierMarginRates by product, a lower margin rate at which a live order or a hidden fill may have frozen its credit */
-    StaleExposure(
-            ReferenceData referenceData, BitSet staleEngines, Marks marks, Map<Integer, Long> earlierMarginRates) {
+    StaleExposure(ReferenceData referenceData, FeedMonitor feeds, Marks marks, Map<Integer, Long> earlierMarginRates) {
         this.referenceData = referenceData;
-        this.staleEngines = (BitSet) staleEngines.clone();
+        staleEngines = (BitSet) feeds.getStaleEngines().clone();
+        staleContracts = (BitSet) feeds.getStaleContracts().clone();
         double ratio = 0;
         for (int index = 0; index < referenceData.getContractCount(); index++) {
             Contract contract = referenceData.getContract(index);
             if (staleEngines.get(contract.engine()) && !referenceData.isExpired(index)) {
-                staleProducts.set(contract.product());
-                // Marks move beyond narrowed limits, and fills may precede the narrowing.
-                long lowerBound = Math.min(contract.lowerLimit(), marks.getLowerBound(index));
-                long upperBound = Math.max(contract.upperLimit(), marks.getUpperBound(index));
+                long lowerBound = marks.getLowerBound(index);
+                long upperBound = marks.getUpperBound(index);
                 long range = referenceData.computeLotValue(index, upperBound)
                         - referenceData.computeLotValue(index, lowerBound);
+                long maxLotMargin = Math.max(
+                        referenceData.computeLotMargin(index, lowerBound),
+                        referenceData.computeLotMargin(index, upperBound));
                 long minLotMargin =
                         referenceData.computeLotMargin(index, Math.max(lowerBound, Math.min(upperBound, 0)));
                 long marginRate = referenceData.getProduct(contract.product()).marginRate();
@@ -43,39 +42,68 @@ final class StaleExposure {
                             contract.minMarginCents(),
                             MarginMath.multiplyDivide(Math.max(0, minLotMargin - 1), earlierRate, marginRate));
                 }
-                ratio = Math.max(ratio, (double) MarginMath.roundDownToCents(range) / Math.max(1, minLotMargin));
+                long lotLoss = MarginMath.roundDownToCents(range) + maxLotMargin - minLotMargin;
+                ratio = Math.max(ratio, (double) lotLoss / Math.max(1, minLotMargin));
             }
         }
         maxLossRatio = ratio;
     }
 
-    boolean isComputedFrom(ReferenceData data, BitSet engines) {
-        return referenceData.equals(data) && staleEngines.equals(engines);
+    boolean isComputedFrom(ReferenceData data, FeedMonitor feeds) {
+        return referenceData.equals(data)
+                && staleEngines.equals(feeds.getStaleEngines())
+                && staleContracts.equals(feeds.getStaleContracts());
     }
 
     /**
-     * Returns what the member would lose at the adverse daily limits: on its known positions, and on those that its {@link
-     * LedgerMember#exposedCredit} may have opened. {@code positions} has its sums over all accounts.
+     * Returns what the member would lose, and need as further margin, at the adverse daily limits: on its known positions, and on those that
+     * its {@link LedgerMember#exposedCredit} may have opened. {@code positions} has its sums over all accounts.
      */
     long computeLoss(LedgerMember member, PositionStore positions, Marks marks) {
+        BitSet longProducts = new BitSet();
+        BitSet shortProducts = new BitSet();
+        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
+            int product = referenceData
+                    .getContract(positions.getEntryContract(member.index, entry))
+                    .product();
+            longProducts.set(product, longProducts.get(product) || positions.getEntryLongLots(member.index, entry) > 0);
+            shortProducts.set(
+                    product, shortProducts.get(product) || positions.getEntryShortLots(member.index, entry) > 0);
+        }
         var gain = new WideSum();
         for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
             int index = positions.getEntryContract(member.index, entry);
-            Contract contract = referenceData.getContract(index);
-            if (staleProducts.get(contract.product())) {
+            if (staleContracts.get(index)) {
+                Contract contract = referenceData.getContract(index);
                 long longLots = positions.getEntryLongLots(member.index, entry);
                 long shortLots = positions.getEntryShortLots(member.index, entry);
                 // A stale engine may have closed either side of an offsetting pair.
                 long offsetLots = staleEngines.get(contract.engine()) ? 0 : Math.min(longLots, shortLots);
-                long value = member.valuation.getLotValue(index);
-                // An operator's mark may already be beyond a limit.
-                long fall = Math.max(0, value - referenceData.computeLotValue(index, marks.getLowerBound(index)));
-                long rise = Math.max(0, referenceData.computeLotValue(index, marks.getUpperBound(index)) - value);
-                gain.addProduct(longLots - offsetLots, -fall);
-                gain.addProduct(shortLots - offsetLots, -rise);
+                boolean isHedged = longProducts.get(contract.product()) && shortProducts.get(contract.product());
+                long mark = member.valuation.getMark(index);
+                long lowerBound = Math.min(mark, marks.getLowerBound(index));
+                long upperBound = Math.max(mark, marks.getUpperBound(index));
+                gain.addProduct(offsetLots - longLots, computeLotLoss(index, mark, lowerBound, isHedged));
+                gain.addProduct(offsetLots - shortLots, computeLotLoss(index, mark, upperBound, isHedged));
+                // Offsetting lots lose nothing, but in two accounts each needs its margin.
+                long maxLotMargin = Math.max(
+                        referenceData.computeLotMargin(index, lowerBound),
+                        referenceData.computeLotMargin(index, upperBound));
+                gain.addProduct(
+                        -2 * offsetLots,
+                        (maxLotMargin - referenceData.computeLotMargin(index, mark)) * MarginMath.VALUE_UNITS_PER_CENT);
             }
         }
         return WideSum.clampResult((long) Math.ceil(member.exposedCredit * maxLossRatio))
                 - gain.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
+    }
+
+    /** Returns what a lot loses and needs as further margin at {@code adversePrice}. A hedge's lower margin offsets that much less of the other leg. */
+    private long computeLotLoss(int contract, long mark, long adversePrice, boolean isHedged) {
+        long marginChange =
+                referenceData.computeLotMargin(contract, adversePrice) - referenceData.computeLotMargin(contract, mark);
+        return Math.abs(referenceData.computeLotValue(contract, adversePrice)
+                        - referenceData.computeLotValue(contract, mark))
+                + (isHedged ? Math.abs(marginChange) : Math.max(0, marginChange)) * MarginMath.VALUE_UNITS_PER_CENT;
     }
 }

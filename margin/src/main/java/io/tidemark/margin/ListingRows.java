@@ -14,7 +14,9 @@ public final class ListingRows {
                 row.calendarCharge(),
                 row.memberLimit(),
                 row.groupLimit(),
-                Objects.requireNonNullElse(row.maxOrderQuantity(), Bounds.MAX_ORDER_QUANTITY), Objects.requireNonNullElse(row.lead(), Product.NO_LEAD), Objects.requireNonNullElse(row.markVolume(), Product.DEFAULT_MARK_VOLUME));
+                Objects.requireNonNullElse(row.maxOrderQuantity(), Bounds.MAX_ORDER_QUANTITY),
+                Objects.requireNonNullElse(row.lead(), Product.NO_LEAD),
+                Objects.requireNonNullElse(row.markVolume(), Product.DEFAULT_MARK_VOLUME));
     }
 
     public static Contract createContract(Command.NewContract row, int product) {

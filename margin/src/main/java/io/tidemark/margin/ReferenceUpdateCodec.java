@@ -1,6 +1,5 @@
 package io.tidemark.margin;
 
-import io.tidemark.margin.ReferenceUpdate.SetMarkVolume;
 import io.tidemark.margin.ReferenceUpdate.AddAccount;
 import io.tidemark.margin.ReferenceUpdate.AddContract;
 import io.tidemark.margin.ReferenceUpdate.AddMember;
@@ -13,6 +12,7 @@ import io.tidemark.margin.ReferenceUpdate.SetDefaultLimit;
 import io.tidemark.margin.ReferenceUpdate.SetLead;
 import io.tidemark.margin.ReferenceUpdate.SetLimitOverride;
 import io.tidemark.margin.ReferenceUpdate.SetMarginRate;
+import io.tidemark.margin.ReferenceUpdate.SetMarkVolume;
 import io.tidemark.margin.ReferenceUpdate.SetMarketHalt;
 import io.tidemark.margin.ReferenceUpdate.SetMaxOrderQuantity;
 import io.tidemark.margin.ReferenceUpdate.SetMinMargin;

@@ -1,16 +1,13 @@
 package io.tidemark.verifier;
 
-import java.math.RoundingMode;
-import io.tidemark.verifier.ExchangeFiles.Account;
 import io.tidemark.verifier.ExchangeFiles.Contract;
 import io.tidemark.verifier.ExchangeFiles.Product;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,7 +29,9 @@ final class Trades {
     }
 
     void addFill(Fill fill) {
-        fillsByTrade.computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>(2)).add(fill);
+        fillsByTrade
+                .computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>(2))
+                .add(fill);
         // A fill is collected at its own price, so the range includes the trades that move no mark.
         addProductMove(fill.position().contract(), fill.price());
     }
@@ -115,9 +114,12 @@ final class Trades {
     /** Returns the price of {@code contract} that {@code price} of {@code moved} implies, within the widest limits of the history. */
     private BigDecimal computeImpliedPrice(Contract contract, Contract moved, BigDecimal price) {
         boolean isRatio = Stream.of(contract, moved)
-                .allMatch(each -> each.lowerLimit().signum() >= 0 && each.settlementPrice().signum() > 0);
+                .allMatch(each -> each.lowerLimit().signum() >= 0
+                        && each.settlementPrice().signum() > 0);
         BigDecimal unlimitedPrice = isRatio
-                ? contract.settlementPrice().multiply(price).divide(moved.settlementPrice(), PRICE_SCALE, RoundingMode.FLOOR)
+                ? contract.settlementPrice()
+                        .multiply(price)
+                        .divide(moved.settlementPrice(), PRICE_SCALE, RoundingMode.FLOOR)
                 : contract.settlementPrice().add(price.subtract(moved.settlementPrice()));
         return unlimitedPrice
                 .max(widenedLowerLimits.getOrDefault(contract, contract.lowerLimit()))

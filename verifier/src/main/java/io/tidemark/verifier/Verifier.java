@@ -105,7 +105,7 @@ public final class Verifier {
             Contract contract = exchange.contracts.get(row.getText("contract"));
             if (contract != null && contract.isValidMark(row.getDecimal("price"))) {
                 trades.addOperatorMark(contract, row.getDecimal("price"));
-closingMarks.addOperatorMark(contract, row);
+                closingMarks.addOperatorMark(contract, row);
             }
         } else if (row.hasText("direction", "sent")) {
             requests.addRequest(row);

@@ -468,10 +468,10 @@ class VerifierTest {
     void valuationNeedsMarksBehindTheLastOrderThatCanMoveOne() throws IOException {
         script.sendRequest(Map.of(), "type=mark contract=X1 price=100");
         script.sendRequest(Map.of(), "type=mark contract=X2 price=100");
-        script.placeOrder("B1", 20, "side=sell price=90");
+        script.receiveRow(script.sendOrder("B1", 20, "price=110"), "type=accepted freeze_price=110 amount=220");
         String members = List.of(
                         formatFigures("A", 100, 0, 1),
-                        formatFigures("B", 1_000, 200, 0),
+                        formatFigures("B", 1_000, 220, 0),
                         formatFigures("C", 1_000, 0, 0),
                         formatFigures("P", 0, 0, 0))
                 .toString();

@@ -26,8 +26,10 @@ final class ListingFiles {
                     csv.getColumn("max_order_quantity").isEmpty()
                             ? null
                             : csv.getColumn("max_order_quantity").getLong(),
- csv.getColumn("lead").isEmpty() ? null : DeskFiles.readIdentifier(csv, "lead"),
- csv.getColumn("mark_volume").isEmpty() ? null : csv.getColumn("mark_volume").getLong());
+                    csv.getColumn("lead").isEmpty() ? null : DeskFiles.readIdentifier(csv, "lead"),
+                    csv.getColumn("mark_volume").isEmpty()
+                            ? null
+                            : csv.getColumn("mark_volume").getLong());
             if (ExchangeReader.isTotalLabel(ListingRows.createProduct(row).name())) {
                 throw new InvalidInputException(
                         "product '" + row.product() + "' looks like a total row: remove it, or use add-product");

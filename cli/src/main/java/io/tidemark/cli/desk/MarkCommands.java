@@ -33,7 +33,8 @@ final class MarkCommands {
 
         @Override
         void runCommand(ApiClient client) throws IOException {
-            sendChange(client, "PUT", formatPath("products", product, "mark-volume"), new MarkRoutes.MarkVolumeBody(lots));
+            sendChange(
+                    client, "PUT", formatPath("products", product, "mark-volume"), new MarkRoutes.MarkVolumeBody(lots));
         }
     }
 

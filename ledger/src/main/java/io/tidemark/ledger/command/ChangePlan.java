@@ -14,7 +14,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /**
  * How a valid command takes effect.
  *
- * @param messages sent to each group of {@code stages}, and applied by shard 0 at once. Gateways get no {@code MarkAnchor}
+ * @param messages sent to each group of {@code stages}, and applied by shard 0 at once.
  * @param stages sets of groups. They are sent the messages in this order, at times that {@code kind} decides
  */
 public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) {
@@ -31,7 +31,7 @@ public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) 
         KILL_SWITCH,
         /** Goes straight to the member's shard, and never during a settlement, whose gains the operator has not seen. */
         GAIN_RELEASE,
-        /** Goes straight to the contract's engine. */
+        /** Goes straight to the engines of the contracts and to their owners. */
         MARK
     }
 

@@ -4,8 +4,8 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import java.util.HashSet;
 import java.util.List;
@@ -56,8 +56,8 @@ public final class ChangeSubjects {
                 writtenSubjects.add("token of member "
                         + Messages.wrapDecoder(new MemberTokenDecoder(), buffer, 0)
                                 .member());
-            } else if (templateId == CommandMarkDecoder.TEMPLATE_ID) {
-                int contract = Messages.wrapDecoder(new CommandMarkDecoder(), buffer, 0)
+            } else if (templateId == OperatorMarkDecoder.TEMPLATE_ID) {
+                int contract = Messages.wrapDecoder(new OperatorMarkDecoder(), buffer, 0)
                         .contract();
                 readSubjects.add(LISTING + referenceData.getContract(contract).name());
             }
@@ -97,7 +97,9 @@ public final class ChangeSubjects {
             readSubjects.addAll(List.of(DAILY_PRICES, LISTING + limits.contract()));
             writtenSubjects.add(PRICE_LIMITS + limits.contract());
         } else if (update instanceof ReferenceUpdate.SetLead lead) {
-            int product = referenceData.getContract(referenceData.requireContract(lead.contract())).product();
+            int product = referenceData
+                    .getContract(referenceData.requireContract(lead.contract()))
+                    .product();
             readSubjects.add(LISTING + lead.contract());
             writtenSubjects.add(MARK_TERMS + referenceData.getProduct(product).name());
         } else {
@@ -109,7 +111,13 @@ public final class ChangeSubjects {
         if (update instanceof ReferenceUpdate.AddProduct addition) {
             // Each setting has its own subject, so that a margin rate that waits for a settlement delays no halt.
             String product = addition.product().name();
-            return List.of(CONTRACTS, PARTIES, ORDER_SIZE + product, HALT + product, MARGIN_RATE + product, MARK_TERMS + product);
+            return List.of(
+                    CONTRACTS,
+                    PARTIES,
+                    ORDER_SIZE + product,
+                    HALT + product,
+                    MARGIN_RATE + product,
+                    MARK_TERMS + product);
         } else if (update instanceof ReferenceUpdate.AddContract addition) {
             return List.of(CONTRACTS, LISTING + addition.contract().name());
         } else if (update instanceof ReferenceUpdate.SetMarginRate rate) {

@@ -39,7 +39,10 @@ public final class CommandDescriptions {
         } else if (command instanceof Command.SetMarkVolume volume) {
             return "Set the mark volume of " + formatName(volume.product()) + " to " + volume.lots();
         } else if (command instanceof Command.ConfirmMarks confirmation) {
-            return "Confirm the marks of " + (confirmation.product() == null ? "all products" : "product " + formatName(confirmation.product()));
+            return "Confirm the marks of "
+                    + (confirmation.product() == null
+                            ? "all products"
+                            : "product " + formatName(confirmation.product()));
         } else if (command instanceof Command.SetMarginRate rate) {
             return "Set the margin rate of " + formatName(rate.product()) + " to "
                     + Decimals.format(rate.marginRate(), Bounds.RATE_SCALE);

@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntSupplier;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -32,24 +33,30 @@ public final class CommandPlanner {
 
     private final GroupLayout layout;
     private final ExchangeSettings settings;
-    private final MarkSource marks;
+    private final IntToLongFunction marks;
     private final MarkPlanner markPlanner;
     private final IntSupplier tradingDay;
 
-    public CommandPlanner(GroupLayout layout, ExchangeSettings settings, MarkSource marks, IntSupplier tradingDay) {
+    public CommandPlanner(
+            GroupLayout layout, ExchangeSettings settings, IntToLongFunction marks, IntSupplier tradingDay) {
         this.layout = layout;
         this.settings = settings;
         this.marks = marks;
-        markPlanner = new MarkPlanner(layout, marks);
+        markPlanner = new MarkPlanner(layout);
         this.tradingDay = tradingDay;
     }
 
     /** Returns the plan, or throws an {@link InvalidInputException} that names the bad field. */
     public ChangePlan createPlan(Command command) {
         if (command instanceof Command.SetMark mark) {
-            return markPlanner.planMark(mark, settings.getReferenceData());
+            return markPlanner.planMark(mark, /* isWholeProduct= */ false, settings.getReferenceData());
         } else if (command instanceof Command.SetProductMark mark) {
-            return markPlanner.planProductMark(mark, settings.getReferenceData());
+            return markPlanner.planMark(
+                    new Command.SetMark(mark.contract(), mark.price()),
+                    /* isWholeProduct= */ true,
+                    settings.getReferenceData());
+        } else if (command instanceof Command.ConfirmMarks confirmation) {
+            return markPlanner.planConfirmation(confirmation, settings.getReferenceData());
         } else if (command instanceof Command.SetLead lead) {
             settings.getReferenceData().requireUnexpiredContract(lead.contract());
             return planUpdates(List.of(new ReferenceUpdate.SetLead(lead.contract())));
@@ -70,8 +77,7 @@ public final class CommandPlanner {
         } else if (command instanceof Command.SetPriceLimits limits) {
             return planUpdates(ListingUpdates.createPriceLimits(limits, settings.getReferenceData()));
         } else if (command instanceof Command.AddListings listings) {
-            List<ReferenceUpdate> updates = ListingUpdates.createListings(listings, settings.getReferenceData());
-            return planUpdates(updates, markPlanner.encodeListingAnchors(updates, settings.getReferenceData()));
+            return planUpdates(ListingUpdates.createListings(listings, settings.getReferenceData()));
         } else if (command instanceof Command.AddMember addition) {
             byte[] token = encodeToken(settings.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
@@ -149,7 +155,7 @@ public final class CommandPlanner {
 
     private ChangePlan planSettlement(Command.Settle command) {
         SettlementPrices prices =
-                new SettlementPrices(command, tradingDay.getAsInt(), settings.getReferenceData(), marks::getPrice);
+                new SettlementPrices(command, tradingDay.getAsInt(), settings.getReferenceData(), marks);
         List<List<ReferenceUpdate>> parts = new ArrayList<>(splitRows(prices.listContractUpdates()));
         for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
             parts.add(List.of(new ReferenceUpdate.SetDailyPrices(rows)));
@@ -161,11 +167,8 @@ public final class CommandPlanner {
 
     private ChangePlan planUpdates(List<? extends ReferenceUpdate> updates, byte[]... trailingMessages) {
         settings.getReferenceData().applyAll(updates);
-        int limitVersion = updates.stream().anyMatch(ReferenceUpdate.SetPriceLimits.class::isInstance)
-                ? marks.getNextLimitVersion()
-                : 0;
         List<byte[]> messages = Stream.concat(
-                        ExchangeSettings.encodeReferenceChanges(splitRows(updates), limitVersion).stream(),
+                        ExchangeSettings.encodeReferenceChanges(splitRows(updates), /* limitVersion= */ 0).stream(),
                         Stream.of(trailingMessages))
                 .toList();
         boolean addsIndexes = updates.stream()

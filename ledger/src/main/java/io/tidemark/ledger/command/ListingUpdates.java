@@ -1,6 +1,5 @@
 package io.tidemark.ledger.command;
 
-import java.util.stream.IntStream;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
 import io.tidemark.margin.ListingRows;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Turns the commands that halt, change or list contracts into updates. Throws an {@link InvalidInputException} that names the bad field. */
 final class ListingUpdates {
@@ -66,7 +66,8 @@ final class ListingUpdates {
         }
         if (command.products().stream().anyMatch(row -> row.lead() != null)) {
             ReferenceData updated = current.applyAll(updates);
-            IntStream.range(current.getProductCount(), updated.getProductCount()).forEach(updated::checkLead);
+            IntStream.range(current.getProductCount(), updated.getProductCount())
+                    .forEach(updated::checkLead);
         }
         return updates;
     }

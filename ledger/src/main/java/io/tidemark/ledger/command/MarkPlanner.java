@@ -1,98 +1,55 @@
 package io.tidemark.ledger.command;
 
-import io.tidemark.margin.Anchor;
 import io.tidemark.margin.Bounds;
 import io.tidemark.margin.Contract;
-import io.tidemark.margin.MarkCalculator;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.protocol.wire.CommandMarkEncoder;
-import io.tidemark.protocol.wire.MarkAnchorEncoder;
-import java.util.ArrayList;
+import io.tidemark.protocol.wire.ConfirmMarksEncoder;
+import io.tidemark.protocol.wire.OperatorMarkEncoder;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 
-/** Plans operators' marks, and the first anchors of listed contracts. It changes no state. */
+/**
+ * Plans operators' marks and confirmations. They go to the owner, which changes the prices, and straight to each contract's engine, which
+ * confirms its fills: through the owner, a confirmation could arrive late and cover fills that followed the command. It changes no state.
+ */
 final class MarkPlanner {
+    private static final int ALL_PRODUCTS = -1;
+    private static final int ANY_DAY = -1;
+
     private final GroupLayout layout;
-    private final MarkSource marks;
 
-    MarkPlanner(GroupLayout layout, MarkSource marks) {
+    MarkPlanner(GroupLayout layout) {
         this.layout = layout;
-        this.marks = marks;
     }
 
-    ChangePlan planMark(Command.SetMark command, ReferenceData referenceData) {
-        int index = requireValidMark(command, referenceData);
-        return createPlan(referenceData.getContract(index), List.of(encodeMark(index, command.price())));
+    ChangePlan planMark(Command.SetMark command, boolean isWholeProduct, ReferenceData data) {
+        int marked = requireValidMark(command, data);
+        int product = data.getContract(marked).product();
+        byte[] message = Messages.encode(
+                new OperatorMarkEncoder(),
+                mark -> mark.price(command.price())
+                        .contract(marked)
+                        .closedDay(ANY_DAY)
+                        .wholeProduct(Messages.toFlag(isWholeProduct)));
+        return createPlan(
+                message,
+                index -> isWholeProduct ? data.getContract(index).product() == product : index == marked,
+                data);
     }
 
-    /** One engine anchors all contracts, so that each shard receives them in one publication. The lead is first, because the engine measures the others against it. */
-    ChangePlan planProductMark(Command.SetProductMark command, ReferenceData referenceData) {
-        int markedIndex = requireValidMark(new Command.SetMark(command.contract(), command.price()), referenceData);
-        Contract marked = referenceData.getContract(markedIndex);
-        int lead = Objects.requireNonNull(marks.findLead(marked.product())).contract();
-        List<byte[]> messages = IntStream.concat(
-                        IntStream.of(lead), IntStream.range(0, referenceData.getContractCount()))
-                .distinct()
-                .filter(index -> referenceData.getContract(index).product() == marked.product()
-                        && !referenceData.isExpired(index))
-                .mapToObj(index -> encodeMark(
-                        index,
-                        referenceData
-                                .getContract(index)
-                                .moveMark(marks.getPrice(index), marked, marks.getPrice(markedIndex), command.price())))
-                .toList();
-        return createPlan(marked, messages);
-    }
-
-    /**
-     * Returns a {@code MarkAnchor} for each contract of {@code updates} whose product has one. It is the lead's anchor in the new contract's
-     * prices, so the same trades count for both.
-     */
-    byte[][] encodeListingAnchors(List<ReferenceUpdate> updates, ReferenceData referenceData) {
-        List<byte[]> messages = new ArrayList<>();
-        Map<Integer, MarkSource.AnchoredContract> leadsByProduct = new HashMap<>();
-        int contractCount = referenceData.getContractCount();
-        for (ReferenceUpdate update : updates) {
-            if (update instanceof ReferenceUpdate.AddContract addition) {
-                int index = contractCount++;
-                Contract listed = addition.contract();
-                MarkSource.AnchoredContract lead = leadsByProduct.computeIfAbsent(listed.product(), marks::findLead);
-                if (lead != null && lead.anchor().stamp() > 0) {
-                    Anchor source = lead.anchor();
-                    Contract leadTerms = referenceData.getContract(lead.contract());
-                    LongUnaryOperator conversion = price ->
-                            listed.moveMark(listed.settlementPrice(), leadTerms, leadTerms.settlementPrice(), price);
-                    long price = conversion.applyAsLong(source.price());
-                    long impliedPrice = conversion.applyAsLong(source.impliedPrice());
-                    long priceWithBasis = conversion.applyAsLong(source.impliedPrice() + source.basis());
-                    var anchor = new Anchor(
-                            source.closedDay(),
-                            source.stamp(),
-                            source.commandStamp(),
-                            price,
-                            /* openInterest= */ 0,
-                            impliedPrice,
-                            MarkCalculator.selectMedian(impliedPrice, priceWithBasis, price) - impliedPrice,
-                            /* revision= */ 0);
-                    messages.add(Messages.encode(
-                            new MarkAnchorEncoder(),
-                            message -> anchor.encodeMessage(message, index, /* wallTimeUs= */ 0)));
-                }
-            }
-        }
-        return messages.toArray(byte[][]::new);
+    ChangePlan planConfirmation(Command.ConfirmMarks command, ReferenceData data) {
+        int product = command.product() == null ? ALL_PRODUCTS : data.requireProduct(command.product());
+        byte[] message = Messages.encode(new ConfirmMarksEncoder(), confirmation -> confirmation.product(product));
+        return createPlan(
+                message,
+                index -> product == ALL_PRODUCTS || data.getContract(index).product() == product,
+                data);
     }
 
     private static int requireValidMark(Command.SetMark command, ReferenceData referenceData) {
@@ -109,18 +66,16 @@ final class MarkPlanner {
         return index;
     }
 
-    private byte[] encodeMark(int contract, long price) {
-        return Messages.encode(
-                new CommandMarkEncoder(),
-                mark -> mark.price(price)
-                        .commandStamp(marks.getNextCommandStamp(contract))
-                        .contract(contract));
-    }
-
     /** An engine defers the mark of a contract that it does not know yet. The two empty stages wait for that contract's listing. */
-    private ChangePlan createPlan(Contract marked, List<byte[]> messages) {
-        BitSet engine = new BitSet();
-        engine.set(layout.getEngineGroup(marked.engine()));
-        return new ChangePlan(ChangePlan.Kind.MARK, messages, List.of(engine, new BitSet(), new BitSet()));
+    private ChangePlan createPlan(byte[] message, IntPredicate contractFilter, ReferenceData data) {
+        BitSet engines = new BitSet();
+        for (int index = 0; index < data.getContractCount(); index++) {
+            if (contractFilter.test(index) && !data.isExpired(index)) {
+                Contract contract = data.getContract(index);
+                engines.set(layout.getEngineGroup(contract.engine()));
+                engines.set(layout.getEngineGroup(data.getOwnerEngine(contract.product())));
+            }
+        }
+        return new ChangePlan(ChangePlan.Kind.MARK, List.of(message), List.of(engines, new BitSet(), new BitSet()));
     }
 }

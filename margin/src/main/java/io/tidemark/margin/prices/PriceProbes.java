@@ -37,6 +37,9 @@ public final class PriceProbes {
     /** By engine, the time of its unanswered probe. */
     private final long[] probeTimesNs;
 
+    /** By engine, the time of its last answered probe. */
+    private final long[] answeredProbeTimesNs;
+
     /** By {@code owner * engineCount + polledEngine}. */
     private final long[] pollTimesNs;
 
@@ -53,6 +56,7 @@ public final class PriceProbes {
         this.writer = writer;
         probeTimesNs = new long[layout.engineCount()];
         Arrays.fill(probeTimesNs, NO_PROBE);
+        answeredProbeTimesNs = new long[layout.engineCount()];
         pollTimesNs = new long[layout.engineCount() * layout.engineCount()];
     }
 
@@ -70,6 +74,7 @@ public final class PriceProbes {
         if (hasHadLeader) {
             nextProbeNs = nowNs;
             Arrays.setAll(pollTimesNs, index -> pollTimesNs[index] - omittedNs);
+            Arrays.setAll(answeredProbeTimesNs, engine -> answeredProbeTimesNs[engine] - omittedNs);
             Arrays.setAll(probeTimesNs, engine -> isProbing(engine) ? probeTimesNs[engine] - omittedNs : NO_PROBE);
         }
         hasHadLeader = true;
@@ -80,6 +85,7 @@ public final class PriceProbes {
         int owner = layout.getIndexInRole(engineGroup);
         long probeNs = probeTimesNs[owner];
         probeTimesNs[owner] = NO_PROBE;
+        answeredProbeTimesNs[owner] = probeNs;
         PollAgesDecoder.EnginesDecoder row =
                 Messages.wrapDecoder(decoder, buffer, offset).engines();
         while (row.hasNext()) {
@@ -117,6 +123,11 @@ public final class PriceProbes {
         return false;
     }
 
+    /** Returns a log time by which this group has received all that {@code engine} had committed, such as its fills. */
+    public long getAnsweredProbeTimeNs(int engine) {
+        return answeredProbeTimesNs[engine];
+    }
+
     public boolean isProbing(int engine) {
         return probeTimesNs[engine] != NO_PROBE;
     }
@@ -146,6 +157,7 @@ public final class PriceProbes {
     /** Makes every mark stale as of the log time {@code timeNs}, for state of an earlier release. */
     public void expirePolls(long timeNs) {
         Arrays.fill(pollTimesNs, timeNs - MAX_AGE_NS);
+        Arrays.fill(answeredProbeTimesNs, timeNs - MAX_AGE_NS);
         nextProbeNs = timeNs;
         hasHadLeader = true;
     }
@@ -154,6 +166,7 @@ public final class PriceProbes {
         output.writeLong(nextProbeNs);
         output.writeBoolean(hasHadLeader);
         Snapshots.writeLongs(output, probeTimesNs);
+        Snapshots.writeLongs(output, answeredProbeTimesNs);
         Snapshots.writeLongs(output, pollTimesNs);
     }
 
@@ -161,6 +174,7 @@ public final class PriceProbes {
         nextProbeNs = input.readLong();
         hasHadLeader = input.readBoolean();
         Snapshots.readLongs(input, probeTimesNs);
+        Snapshots.readLongs(input, answeredProbeTimesNs);
         Snapshots.readLongs(input, pollTimesNs);
     }
 }

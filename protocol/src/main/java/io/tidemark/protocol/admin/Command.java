@@ -187,7 +187,13 @@ public sealed interface Command {
             @JsonInclude(Include.NON_NULL) @Nullable String lead,
             @JsonInclude(Include.NON_NULL) @Nullable Long markVolume) {
         /** Creates a product with the default lead and mark volume. */
-        public NewProduct(String product, long marginRate, long calendarCharge, long memberLimit, long groupLimit, @Nullable Long maxOrderQuantity) {
+        public NewProduct(
+                String product,
+                long marginRate,
+                long calendarCharge,
+                long memberLimit,
+                long groupLimit,
+                @Nullable Long maxOrderQuantity) {
             this(product, marginRate, calendarCharge, memberLimit, groupLimit, maxOrderQuantity, null, null);
         }
     }

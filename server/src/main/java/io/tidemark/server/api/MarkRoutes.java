@@ -28,7 +28,8 @@ public final class MarkRoutes {
     }
 
     private static Response setLead(ApiCall call) throws IOException {
-        return ChangeRoutes.executeCommand(call, new Command.SetLead(call.readBody(LeadBody.class).contract()));
+        return ChangeRoutes.executeCommand(
+                call, new Command.SetLead(call.readBody(LeadBody.class).contract()));
     }
 
     private static Response setMarkVolume(ApiCall call) throws IOException {
@@ -37,6 +38,8 @@ public final class MarkRoutes {
     }
 
     private static Response confirmMarks(ApiCall call) throws IOException {
-        return ChangeRoutes.executeCommand(call, new Command.ConfirmMarks(call.readBody(ConfirmationBody.class).product()));
+        return ChangeRoutes.executeCommand(
+                call,
+                new Command.ConfirmMarks(call.readBody(ConfirmationBody.class).product()));
     }
 }
