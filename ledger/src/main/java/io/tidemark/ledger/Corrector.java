@@ -257,7 +257,7 @@ final class Corrector {
         noticeVersion = input.readLong();
         noticeWallTimeUs = input.readLong();
         noticeArrivalNs = input.readLong();
-        termsVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        termsVersion = input.readLong();
     }
 
     /** An entry that leaves work requests the next at once, so the interval between the two measures a commit. */

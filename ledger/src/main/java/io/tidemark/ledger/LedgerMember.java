@@ -109,7 +109,7 @@ final class LedgerMember {
         withdrawals = input.readLong();
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
-        denialVersion = Snapshots.getVersion(input) >= 4 ? input.readLong() : 0;
+        denialVersion = input.readLong();
         unconfirmedFills.readSnapshot(input);
     }
 }
