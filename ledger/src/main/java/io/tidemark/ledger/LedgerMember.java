@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.ReferenceData;
-import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

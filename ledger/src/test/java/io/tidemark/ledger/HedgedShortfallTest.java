@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -46,7 +47,7 @@ class HedgedShortfallTest {
     void staleFeedDelaysTheCancelsNoLonger() {
         exchange.sendMark("X1", "95");
 
-        cluster.runFor(Duration.ofNanos(FeedMonitor.STALE_TIMEOUT_NS));
+        cluster.runFor(Duration.ofNanos(PriceProbes.MAX_AGE_NS));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled shortfall");
     }

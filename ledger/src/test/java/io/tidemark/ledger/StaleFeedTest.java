@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Engine 0 owns X1, whose lower limit is 500.00 a lot below its price. Member SMALL has 1,000.00 on shard 0. */
 class StaleFeedTest {
     private static final int SMALL = 0;
-    private static final Duration STALE_TIMEOUT = Duration.ofNanos(FeedMonitor.STALE_TIMEOUT_NS);
+    private static final Duration STALE_TIMEOUT = Duration.ofNanos(PriceProbes.MAX_AGE_NS);
 
     private final TestExchange exchange = TestExchange.createDefault();
     private final TestCluster cluster = exchange.cluster;
@@ -192,7 +193,7 @@ class StaleFeedTest {
         cluster.runFor(Duration.ofSeconds(5));
         exchange.executeTrade("S1", "X1", Side.BUY, 5, "100");
         exchange.sendMark("X1", "80");
-        cluster.runFor(Duration.ofNanos(FeedMonitor.PROBE_INTERVAL_NS));
+        cluster.runFor(Duration.ofNanos(FeedMonitor.EXPOSURE_INTERVAL_NS));
 
         assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
     }

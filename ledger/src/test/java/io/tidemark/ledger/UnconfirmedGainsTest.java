@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** FRONT is the lead. M holds 1 lot of it, and the first day is settled. */
 class UnconfirmedGainsTest {
@@ -405,9 +404,6 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B333: a move below a quarter of the lot margin is missed in the first second of a partition",
-            withExceptions = AssertionError.class)
     void smallFallRightAfterAFillThatAQuietEngineCouldNotReportStaysUnconfirmed() {
         GroupLayout layout = market.cluster.layout;
         market.openLots("FRONT", 1_000, "100");
@@ -463,9 +459,6 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B334: a clock that jumps ahead right before a delayed mark hides the mark's time in transit",
-            withExceptions = AssertionError.class)
     void brieflyDelayedMarkConfirmsNoLaterCloseAfterAClockJump() {
         GroupLayout layout = market.cluster.layout;
         market.openLots("FRONT", 1_000, "100");

@@ -18,13 +18,13 @@ public final class LedgerImporter {
         Set<Long> writtenVersions = new HashSet<>();
         output.writeByte(Snapshots.STATE_VERSION);
         getField(ledger, "shard", Shard.class).writeSnapshot(output);
-        getField(ledger, "marks", Marks.class).writeSnapshot(output);
-        getField(ledger, "members", Members.class).writeSnapshot(output, writtenVersions);
-        getField(ledger, "corrector", Corrector.class).writeSnapshot(output, writtenVersions);
+        MarkSections.writeMarks(ledger, output);
+        MarkSections.writeMembers(ledger.getMembers(), output, writtenVersions);
+        MarkSections.writeCorrector(getField(ledger, "corrector", Corrector.class), output, writtenVersions);
         getField(ledger, "leases", GrantedLeases.class).writeSnapshot(output);
         getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
         getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
-        getField(ledger, "feeds", EngineFeeds.class).writeSnapshot(output);
+        MarkSections.writeFeeds(ledger, output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
         getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
         getField(ledger, "transfers", Transfers.class).writeSnapshot(output);
@@ -35,6 +35,5 @@ public final class LedgerImporter {
         getField(ledger, "assembler", CommandAssembler.class).writeSnapshot(output);
         getField(ledger, "recorder", ArchiveRecorder.class).writeSnapshot(output);
         getField(ledger, "deficits", Deficits.class).writeSnapshot(output);
-        getField(ledger, "commandedMarks", CommandedMarks.class).writeSnapshot(output);
     }
 }
