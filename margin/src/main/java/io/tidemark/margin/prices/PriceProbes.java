@@ -123,12 +123,12 @@ public final class PriceProbes {
         return false;
     }
 
-    /** Returns a log time by which this group has received all that {@code engine} had committed, such as its fills. */
+    /** Returns a log time before which this group has received all that {@code engine} had sent. */
     public long getAnsweredProbeTimeNs(int engine) {
         return answeredProbeTimesNs[engine];
     }
 
-    public boolean isProbing(int engine) {
+    private boolean isProbing(int engine) {
         return probeTimesNs[engine] != NO_PROBE;
     }
 
