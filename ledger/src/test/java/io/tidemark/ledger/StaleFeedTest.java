@@ -56,6 +56,42 @@ class StaleFeedTest {
     }
 
     @Test
+    void shortPositionCountsWithItsMarginAtTheUpperLimit() {
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 199_000_00);
+        exchange.executeTrade("S1", "X1", Side.SELL, 200, "100");
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        // At 150 the member has lost 100,000.00 and needs 30,000.00, which leaves 70,000.00 less the silent engine's
+        // slice (B502).
+        assertThat(buyHealthyContract(701)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyHealthyContract(600)).isEqualTo("accepted");
+    }
+
+    @Test
+    void partitionOfTwoEnginesHoldsTheirContractsAndDelaysWithdrawals() {
+        exchange.executeTrade("S1", "X2", Side.BUY, 1, "100");
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 1_00);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.restoreSecondReplicas();
+
+        assertThat(exchange.transferOutcomes).isEmpty();
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_engines")).isZero();
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_contracts"))
+                .isEqualTo(1);
+        // 1,000.00, less 500.00 at the limit and 100.00 of margin.
+        assertThat(buyContract("X1", 5)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyContract("X1", 4)).isEqualTo("accepted");
+
+        cluster.healChannels();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(exchange.transferOutcomes)
+                .extracting(TestExchange.TransferOutcome::reason)
+                .containsExactly(Reason.NONE);
+    }
+
+    @Test
     void creditOnASilentEngineCountsAtTheWidestLimitsOfTheDay() {
         exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 1, "100");
         exchange.executeCommand(new Command.SetPriceLimits(
@@ -253,7 +289,11 @@ class StaleFeedTest {
     }
 
     private String buyHealthyContract(long quantity) {
-        long orderId = exchange.sendOrder("S1", "X2", Side.BUY, Effect.OPEN, quantity, "100");
+        return buyContract("X2", quantity);
+    }
+
+    private String buyContract(String contract, long quantity) {
+        long orderId = exchange.sendOrder("S1", contract, Side.BUY, Effect.OPEN, quantity, "100");
         cluster.runFor(Duration.ofMillis(900));
         return exchange.getStatus(orderId);
     }

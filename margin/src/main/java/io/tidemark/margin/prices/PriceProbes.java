@@ -154,14 +154,6 @@ public final class PriceProbes {
         return nextProbeNs;
     }
 
-    /** Makes every mark stale as of the log time {@code timeNs}, for state of an earlier release. */
-    public void expirePolls(long timeNs) {
-        Arrays.fill(pollTimesNs, timeNs - MAX_AGE_NS);
-        Arrays.fill(answeredProbeTimesNs, timeNs - MAX_AGE_NS);
-        nextProbeNs = timeNs;
-        hasHadLeader = true;
-    }
-
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(nextProbeNs);
         output.writeBoolean(hasHadLeader);

@@ -111,13 +111,6 @@ public final class PriceSets {
         }
     }
 
-    /** Stores a row that no {@code PriceSet} has delivered: one of an earlier release. */
-    public void importPrices(int contract, ContractPrices prices) {
-        addRows(contract + 1);
-        rows.get(contract).copyFrom(prices);
-        receivedContracts.set(contract);
-    }
-
     private void addRows(int rowCount) {
         while (rows.size() < rowCount) {
             rows.add(new ContractPrices());
