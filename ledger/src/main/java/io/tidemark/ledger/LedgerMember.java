@@ -20,7 +20,7 @@ final class LedgerMember {
     final WideSum profit = new WideSum();
 
     final WideSum requirement = new WideSum();
-    final UnconfirmedGains unconfirmedGains = new UnconfirmedGains();
+    final UnconfirmedFills unconfirmedFills = new UnconfirmedFills();
     Valuation valuation;
 
     /** What the member's oldest withdrawal withholds from grants. */
@@ -30,7 +30,7 @@ final class LedgerMember {
     long settlementGains;
 
     /**
-     * While a feed is stale, the least that the gateways have had on loan for that engine in the current probe interval. The freeze of an
+     * While a feed is stale, the least that the gateways have had on loan for that engine in the current exposure interval. The freeze of an
      * unreported fill stays on loan, so this covers all such fills before the interval, and excludes recalled idle credit.
      */
     long exposedCredit;
@@ -93,7 +93,7 @@ final class LedgerMember {
         output.writeLong(fillCount);
         output.writeLong(withdrawalHold);
         output.writeLong(denialVersion);
-        unconfirmedGains.writeSnapshot(output);
+        unconfirmedFills.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
@@ -109,6 +109,6 @@ final class LedgerMember {
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
         denialVersion = input.readLong();
-        unconfirmedGains.readSnapshot(input, referenceData.getContractCount(), valuation.version);
+        unconfirmedFills.readSnapshot(input);
     }
 }

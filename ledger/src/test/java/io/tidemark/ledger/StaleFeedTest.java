@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Engine 0 owns X1, whose lower limit is 500.00 a lot below its price. Member SMALL has 1,000.00 on shard 0. */
 class StaleFeedTest {
     private static final int SMALL = 0;
-    private static final Duration STALE_TIMEOUT = Duration.ofNanos(FeedMonitor.STALE_TIMEOUT_NS);
+    private static final Duration STALE_TIMEOUT = Duration.ofNanos(PriceProbes.MAX_AGE_NS);
 
     private final TestExchange exchange = TestExchange.createDefault();
     private final TestCluster cluster = exchange.cluster;
@@ -52,6 +53,42 @@ class StaleFeedTest {
         assertThat(buyHealthyContract(2)).isEqualTo("accepted");
         assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
         assertThat(exchange.getStatus(restingOrderId)).isEqualTo("accepted");
+    }
+
+    @Test
+    void shortPositionCountsWithItsMarginAtTheUpperLimit() {
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 199_000_00);
+        exchange.executeTrade("S1", "X1", Side.SELL, 200, "100");
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        // At 150 the member has lost 100,000.00 and needs 30,000.00, which leaves 70,000.00 less the silent engine's
+        // slice (B502).
+        assertThat(buyHealthyContract(701)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyHealthyContract(600)).isEqualTo("accepted");
+    }
+
+    @Test
+    void partitionOfTwoEnginesHoldsTheirContractsAndDelaysWithdrawals() {
+        exchange.executeTrade("S1", "X2", Side.BUY, 1, "100");
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 1_00);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.restoreSecondReplicas();
+
+        assertThat(exchange.transferOutcomes).isEmpty();
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_engines")).isZero();
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_contracts"))
+                .isEqualTo(1);
+        // 1,000.00, less 500.00 at the limit and 100.00 of margin.
+        assertThat(buyContract("X1", 5)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyContract("X1", 4)).isEqualTo("accepted");
+
+        cluster.healChannels();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(exchange.transferOutcomes)
+                .extracting(TestExchange.TransferOutcome::reason)
+                .containsExactly(Reason.NONE);
     }
 
     @Test
@@ -192,7 +229,7 @@ class StaleFeedTest {
         cluster.runFor(Duration.ofSeconds(5));
         exchange.executeTrade("S1", "X1", Side.BUY, 5, "100");
         exchange.sendMark("X1", "80");
-        cluster.runFor(Duration.ofNanos(FeedMonitor.PROBE_INTERVAL_NS));
+        cluster.runFor(Duration.ofNanos(FeedMonitor.EXPOSURE_INTERVAL_NS));
 
         assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
     }
@@ -252,7 +289,11 @@ class StaleFeedTest {
     }
 
     private String buyHealthyContract(long quantity) {
-        long orderId = exchange.sendOrder("S1", "X2", Side.BUY, Effect.OPEN, quantity, "100");
+        return buyContract("X2", quantity);
+    }
+
+    private String buyContract(String contract, long quantity) {
+        long orderId = exchange.sendOrder("S1", contract, Side.BUY, Effect.OPEN, quantity, "100");
         cluster.runFor(Duration.ofMillis(900));
         return exchange.getStatus(orderId);
     }
