@@ -88,14 +88,6 @@
     <field name="reason" id="2" type="Reason" description="NONE if applied"/>
   </sbe:message>
 
-  <!-- Engine to every gateway and shard. The contract's engine is the authority on its mark. -->
-  <sbe:message name="Mark" id="113">
-    <field name="price" id="1" type="int64"/>
-    <field name="contract" id="2" type="int32"/>
-    <field name="fromOperator" id="3" type="Flag"/>
-    <field name="wallTimeUs" id="4" type="int64" description="Of the log entry at the engine, for metrics"/>
-  </sbe:message>
-
   <!-- Engine to the shard of the account's member, and to the shard of its group if that differs: one side of a
        trade. -->
   <sbe:message name="FillReport" id="114">
@@ -165,9 +157,6 @@
   <sbe:message name="ReserveReleaseRequest" id="411" sinceVersion="4">
     <field name="member" id="1" type="int32"/>
   </sbe:message>
-
-  <!-- Shard to engine, while it confirms a shortfall: the gateways need the latest marks before they get a cap. -->
-  <sbe:message name="MarkPublicationRequest" id="413" sinceVersion="4"/>
 
   <!-- Shard to gateway: while suspended, the account takes no close. -->
   <sbe:message name="CloseSuspension" id="321" sinceVersion="4">
@@ -320,10 +309,10 @@
     <field name="markWallTimeUs" id="1" type="int64"/>
   </sbe:message>
 
-  <!-- Shard 0 rolls out an operator's change as messages 143 to 146 or a SetMark, followed by a ChangeEnd. -->
+  <!-- Shard 0 rolls out an operator's change as messages 143 to 146, an OperatorMark or a ConfirmMarks, followed by a ChangeEnd. -->
   <sbe:message name="ReferenceChange" id="143">
     <field name="updateCount" id="1" type="int32"/>
-    <field name="limitVersion" id="3" type="int32" sinceVersion="4" description="Numbers the day's changes of price limits, from 1"/>
+    <field name="limitVersion" id="3" type="int32" sinceVersion="4" description="Unused since 0.5.0"/>
     <field name="changeNumber" id="4" type="int64" sinceVersion="4" description="As in the ChangeEnd that follows"/>
     <data name="updates" id="2" type="Bytes" description="Each ReferenceUpdate in its binary form"/>
   </sbe:message>
@@ -400,8 +389,7 @@
     <field name="ranDuringOutage" id="2" type="Flag"/>
   </sbe:message>
 
-  <!-- Engine to every shard and to the other engines of the product: an operator's mark or a settlement price.
-       closedDay and stamp order it among the product's trades. -->
+  <!-- Sent only by releases before 0.5.0: an operator's mark or a settlement price, from an engine or with a listing. -->
   <sbe:message name="MarkAnchor" id="160" sinceVersion="2">
     <field name="price" id="1" type="int64"/>
     <field name="stamp" id="2" type="int64"/>
@@ -495,58 +483,11 @@
     <field name="closedDay" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- Shard 0 to engine: the mark of one contract by an operator's command. -->
+  <!-- Sent only by release 0.4.0, from shard 0 to an engine: the mark of one contract by an operator's command. -->
   <sbe:message name="CommandMark" id="270" sinceVersion="4">
     <field name="price" id="1" type="int64"/>
     <field name="commandStamp" id="2" type="int64"/>
     <field name="contract" id="3" type="int32"/>
-  </sbe:message>
-
-  <!-- On the same routes: a trade that counts toward the marks of its product. It may be repeated. -->
-  <sbe:message name="MarkTrade" id="161" sinceVersion="2">
-    <field name="price" id="1" type="int64"/>
-    <field name="stamp" id="2" type="int64"/>
-    <field name="closedDay" id="3" type="int32"/>
-    <field name="contract" id="4" type="int32"/>
-    <field name="quantity" id="5" type="int32"/>
-    <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
-    <field name="impliedPrice" id="7" type="int64" sinceVersion="3" description="By the lead trades, at the time of the trade. Unused for a lead trade"/>
-    <field name="basis" id="8" type="int64" sinceVersion="4" description="The part of the price that implies nothing for other contracts"/>
-    <field name="basisAnchorStamp" id="9" type="int64" sinceVersion="4" description="Of the contract's anchor at its engine's latest trade. Any other anchor limits the basis to its own distance"/>
-    <field name="limitVersion" id="10" type="int32" sinceVersion="4" description="For a lead trade, that of the latest ReferenceChange that widened limits in the product. Otherwise -1"/>
-  </sbe:message>
-
-  <!-- The short form of a MarkTrade for a lead trade without a basis, which most trades are. -->
-  <sbe:message name="LeadTrade" id="271" sinceVersion="4">
-    <field name="price" id="1" type="int64"/>
-    <field name="stamp" id="2" type="int64"/>
-    <field name="openInterest" id="3" type="int64"/>
-    <field name="closedDay" id="4" type="int32"/>
-    <field name="contract" id="5" type="int32"/>
-    <field name="quantity" id="6" type="int32"/>
-    <field name="limitVersion" id="7" type="int32"/>
-  </sbe:message>
-
-  <!-- On the same routes, behind the contract's trades: an open interest that no trade carries. Only the contract's engine sets it. -->
-  <sbe:message name="OpenInterest" id="279" sinceVersion="4">
-    <field name="stamp" id="1" type="int64"/>
-    <field name="openInterest" id="2" type="int64"/>
-    <field name="contract" id="3" type="int32"/>
-  </sbe:message>
-
-  <!-- On the same routes: the latest period in which the contract's open interest was at least a level. -->
-  <sbe:message name="OpenInterestLevel" id="370" sinceVersion="4">
-    <field name="startStamp" id="1" type="int64"/>
-    <field name="endStamp" id="2" type="int64" description="The maximum value while the period lasts"/>
-    <field name="price" id="3" type="int64" description="Of the contract, at the start"/>
-    <field name="contract" id="4" type="int32"/>
-    <field name="level" id="5" type="int32"/>
-  </sbe:message>
-
-  <!-- Sent by a shard of release 0.3.0 after its upgrade. The engine ignores it, because it recounts the open interest. -->
-  <sbe:message name="CarriedLots" id="164" sinceVersion="3">
-    <field name="longLots" id="1" type="int64" description="Of all members of the shard"/>
-    <field name="contract" id="2" type="int32"/>
   </sbe:message>
 
   <!-- Engine to every shard after an upgrade, behind the fills that the response must include. -->
@@ -565,37 +506,6 @@
     <data name="contracts" id="1" type="Bytes" description="A little-endian bit set"/>
   </sbe:message>
 
-  <!-- Gateway to engine, so that a partition leaves a message unacknowledged even if the gateway has no order for that engine. -->
-  <sbe:message name="MarkProbe" id="275" sinceVersion="4">
-    <field name="needsResponse" id="1" type="Flag" description="If TRUE, the engine sends all of its marks, and then a MarkProbe with FALSE. TRUE from an engine means that its marks may be outdated"/>
-  </sbe:message>
-
-  <!-- Engine to the other engines of its products, or to the shards. The response follows the trades and anchors that it may lack. -->
-  <sbe:message name="MarkSync" id="371" sinceVersion="4">
-    <field name="syncId" id="1" type="int64"/>
-    <field name="isResponse" id="2" type="Flag"/>
-  </sbe:message>
-
-  <!-- An engine's leader to its own log, while another engine of its products is silent. -->
-  <sbe:message name="EngineLost" id="379" sinceVersion="4">
-    <field name="engine" id="1" type="int32"/>
-  </sbe:message>
-
-  <!-- Engine to a shard that it has skipped, behind the trades and anchors: the range of a contract's mark meanwhile. -->
-  <sbe:message name="MarkRange" id="372" sinceVersion="4">
-    <field name="lowest" id="1" type="int64"/>
-    <field name="highest" id="2" type="int64"/>
-    <field name="anchorStamp" id="3" type="int64" description="Of the contract's latest anchor"/>
-    <field name="lowestSinceAnchor" id="4" type="int64"/>
-    <field name="highestSinceAnchor" id="5" type="int64"/>
-    <field name="contract" id="6" type="int32"/>
-  </sbe:message>
-
-  <!-- Engine to shard, while another engine is unresponsive. The shard sends that engine the trades and anchors of its products. -->
-  <sbe:message name="RelayRequest" id="276" sinceVersion="4">
-    <field name="engine" id="1" type="int32"/>
-  </sbe:message>
-
   <!-- Shard to gateway, each second while feeds are stale. -->
   <sbe:message name="ExposureQuery" id="277" sinceVersion="4">
     <data name="tradeIds" id="1" type="Bytes" description="Big-endian int64 by engine: the shard's last trade id if the feed is stale, and otherwise -1"/>
@@ -606,16 +516,6 @@
     <field name="frozenAmount" id="1" type="int64" description="Of the orders on those engines. The maximum if there are later fills"/>
     <field name="member" id="2" type="int32" description="-1 in the last message, which has no amount"/>
   </sbe:message>
-
-  <!-- Engine to shard: the preceding messages include all of the engine's first markCount trades and anchors that
-       still affect a mark. -->
-  <sbe:message name="FeedProgress" id="162" sinceVersion="2">
-    <field name="markCount" id="1" type="int64"/>
-    <field name="probeResponse" id="2" type="Flag"/>
-  </sbe:message>
-
-  <!-- Shard to engine, which responds with its unpublished marks and a FeedProgress. -->
-  <sbe:message name="FeedProbe" id="163" sinceVersion="2"/>
 
   <!-- A shard's leader to its own log. -->
   <sbe:message name="ArchiveCheckpoint" id="175">

@@ -9,6 +9,7 @@ import io.tidemark.margin.settings.EarlyMessages;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.ConfirmMarksDecoder;
 import io.tidemark.protocol.wire.ContractReportDecoder;
@@ -247,7 +248,7 @@ final class EngineMarks {
                 applyMark(mark.contract(), mark.price(), /* isWholeProduct= */ false);
             }
         }
-        return mark != null || PreviousMarks.isRetired(Messages.getTemplateId(buffer, offset));
+        return mark != null || RetiredMessages.isRetired(Messages.getTemplateId(buffer, offset));
     }
 
     /** Defers a mark that has overtaken the contract's listing or the settlement, and drops one that a settlement has replaced. */

@@ -9,7 +9,6 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -18,17 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class PreviousMarks {
     private static final long NO_STAMP = Long.MAX_VALUE;
 
-    /** MarkTrade, FeedProbe, CarriedLots, LeadTrade, MarkProbe, OpenInterest, OpenInterestLevel, MarkSync and MarkPublicationRequest. */
-    private static final Set<Integer> RETIRED_TEMPLATE_IDS = Set.of(161, 163, 164, 271, 275, 279, 370, 371, 413);
-
     record Mark(int contract, long price, int closedDay, long stamp) {}
 
     /** By contract, the stamp of its latest mark. */
     private final Map<Integer, Long> stamps = new TreeMap<>();
-
-    static boolean isRetired(int templateId) {
-        return RETIRED_TEMPLATE_IDS.contains(templateId);
-    }
 
     static @Nullable Mark decodeMark(DirectBuffer buffer, int offset) {
         return switch (Messages.getTemplateId(buffer, offset)) {

@@ -18,6 +18,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
@@ -44,8 +45,6 @@ import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
-import io.tidemark.protocol.wire.MarkDecoder;
-import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
@@ -619,9 +618,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
             case ExposureQueryDecoder.TEMPLATE_ID ->
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
-            case MarkDecoder.TEMPLATE_ID, MarkProbeDecoder.TEMPLATE_ID -> {
-                // An engine of an earlier release sent it. The owner's first price set replaces it.
-            }
             case PollAgesDecoder.TEMPLATE_ID -> {
                 markProbes.onResponse(sourceGroup, buffer, offset);
                 parkedRequests.retryLeaseWaits();
@@ -717,7 +713,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 reserveReviews.onChangeEnd(
                         sourceGroup,
                         wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber());
-            default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
+            default ->
+                Invariant.check(
+                        RetiredMessages.isRetired(templateId), "a gateway knows the message template", templateId);
         }
     }
 

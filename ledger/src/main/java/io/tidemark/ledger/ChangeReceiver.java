@@ -4,6 +4,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
@@ -96,7 +97,9 @@ final class ChangeReceiver {
             case ChangeEndDecoder.TEMPLATE_ID ->
                 onChangeEnd(Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)
                         .changeNumber());
-            default -> throw Invariant.createViolation("a shard cannot handle template " + templateId);
+            default ->
+                Invariant.check(
+                        RetiredMessages.isRetired(templateId), "a shard knows the message template", templateId);
         }
     }
 

@@ -41,11 +41,9 @@ import io.tidemark.protocol.wire.DeficitReportDecoder;
 import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.ExposureReportDecoder;
-import io.tidemark.protocol.wire.FeedProgressDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.FractionCollectionDecoder;
-import io.tidemark.protocol.wire.LeadTradeDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LimitDemandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
@@ -53,15 +51,8 @@ import io.tidemark.protocol.wire.LoggedCommandPartDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
-import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkConfirmationDecoder;
-import io.tidemark.protocol.wire.MarkDecoder;
-import io.tidemark.protocol.wire.MarkRangeDecoder;
-import io.tidemark.protocol.wire.MarkSyncDecoder;
-import io.tidemark.protocol.wire.MarkTradeDecoder;
-import io.tidemark.protocol.wire.OpenInterestDecoder;
-import io.tidemark.protocol.wire.OpenInterestLevelDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.PollAgesDecoder;
@@ -69,7 +60,6 @@ import io.tidemark.protocol.wire.PositionQueryDecoder;
 import io.tidemark.protocol.wire.PriceProgressDecoder;
 import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
-import io.tidemark.protocol.wire.RelayRequestDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RevaluationRequestDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
@@ -257,18 +247,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case MarkConfirmationDecoder.TEMPLATE_ID ->
                 marks.confirmFills(Messages.wrapDecoder(new MarkConfirmationDecoder(), buffer, offset)
                         .contract());
-            case MarkAnchorDecoder.TEMPLATE_ID,
-                    MarkTradeDecoder.TEMPLATE_ID,
-                    LeadTradeDecoder.TEMPLATE_ID,
-                    OpenInterestDecoder.TEMPLATE_ID,
-                    OpenInterestLevelDecoder.TEMPLATE_ID,
-                    MarkRangeDecoder.TEMPLATE_ID,
-                    MarkDecoder.TEMPLATE_ID,
-                    MarkSyncDecoder.TEMPLATE_ID,
-                    RelayRequestDecoder.TEMPLATE_ID,
-                    FeedProgressDecoder.TEMPLATE_ID -> {
-                // In transit at an upgrade. The owners' first price sets replace them.
-            }
             case TokenStatusDecoder.TEMPLATE_ID ->
                 shard.settings.getTokenRegistry().applyStatus(buffer, offset, shard.layout, Role.LEDGER, shard.writer);
             case BarrierDecoder.TEMPLATE_ID ->

@@ -122,33 +122,6 @@ public record Contract(
         return BigDecimal.valueOf(price, Prices.SCALE).multiply(BigDecimal.valueOf(multiplier, Prices.SCALE));
     }
 
-    /**
-     * Returns {@code price} moved as {@code other} has moved: by the same ratio, rounded down, or by
-     * the same difference if either contract can have a negative price.
-     */
-    public long followMove(long price, Contract other, long otherFromPrice, long otherToPrice) {
-        long moved = price + otherToPrice - otherFromPrice;
-        if (lowerLimit >= 0 && other.lowerLimit >= 0 && price > 0 && otherFromPrice > 0 && otherToPrice >= 0) {
-            // Prices in ticks usually keep the product within 64 bits, which is faster.
-            long unit = otherFromPrice % other.tickSize == 0 && otherToPrice % other.tickSize == 0 ? other.tickSize : 1;
-            boolean mayOverflow = (double) price * otherToPrice / otherFromPrice > Long.MAX_VALUE / 2.0;
-            moved = mayOverflow
-                    ? Long.MAX_VALUE
-                    : MarginMath.multiplyDivide(price, otherToPrice / unit, otherFromPrice / unit);
-        }
-        return moved;
-    }
-
-    /** Stops {@code price} at a daily limit, or at {@code origin} if that is beyond the limit, which would otherwise reverse a move. */
-    public long clampToLimits(long price, long origin) {
-        return Math.max(Math.min(lowerLimit, origin), Math.min(Math.max(upperLimit, origin), price));
-    }
-
-    /** Returns {@link #followMove} within {@link #clampToLimits}, rounded to the tick toward {@code price}. */
-    public long moveMark(long price, Contract other, long otherFromPrice, long otherToPrice) {
-        return roundToward(clampToLimits(followMove(price, other, otherFromPrice, otherToPrice), price), price);
-    }
-
     /** Rounds {@code price} to the tick toward {@code target}, and not beyond it. */
     public long roundToward(long price, long target) {
         return price >= target

@@ -24,8 +24,7 @@ class ExchangeSettingsTest {
         var settings = new ExchangeSettings(opening);
         var first = new ReferenceUpdate.AddAccount("A", "M", 0, "");
         var second = new ReferenceUpdate.AddAccount("B", "M", 0, "");
-        List<byte[]> parts = ExchangeSettings.encodeReferenceChanges(
-                List.of(List.of(first), List.of(second)), /* limitVersion= */ 1);
+        List<byte[]> parts = ExchangeSettings.encodeReferenceChanges(List.of(List.of(first), List.of(second)));
 
         assertThat(settings.applyReferenceChange(new UnsafeBuffer(parts.get(0)), 0))
                 .isEmpty();

@@ -160,7 +160,7 @@ public final class CommandPlanner {
         for (List<ReferenceUpdate.DailyPrices> rows : splitRows(prices.listRows())) {
             parts.add(List.of(new ReferenceUpdate.SetDailyPrices(rows)));
         }
-        List<byte[]> messages = new ArrayList<>(ExchangeSettings.encodeReferenceChanges(parts, /* limitVersion= */ 0));
+        List<byte[]> messages = new ArrayList<>(ExchangeSettings.encodeReferenceChanges(parts));
         messages.add(Messages.encode(new CloseDayEncoder(), closeDay -> closeDay.tradingDay(tradingDay.getAsInt())));
         return new ChangePlan(ChangePlan.Kind.SETTLEMENT, messages, listOrderedStages());
     }
@@ -168,7 +168,7 @@ public final class CommandPlanner {
     private ChangePlan planUpdates(List<? extends ReferenceUpdate> updates, byte[]... trailingMessages) {
         settings.getReferenceData().applyAll(updates);
         List<byte[]> messages = Stream.concat(
-                        ExchangeSettings.encodeReferenceChanges(splitRows(updates), /* limitVersion= */ 0).stream(),
+                        ExchangeSettings.encodeReferenceChanges(splitRows(updates)).stream(),
                         Stream.of(trailingMessages))
                 .toList();
         boolean addsIndexes = updates.stream()

@@ -116,12 +116,6 @@ public final class ExchangeSettings {
         return updates;
     }
 
-    /** Returns the number of a change of price limits, or a negative value if an earlier release encoded the {@code ReferenceChange}. */
-    public static int decodeLimitVersion(DirectBuffer buffer, int offset) {
-        return Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset)
-                .limitVersion();
-    }
-
     /** Returns the number of the change of a {@code ReferenceChange}, or a negative value if an earlier release encoded it. */
     public static long decodeChangeNumber(DirectBuffer buffer, int offset) {
         return Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset)
@@ -203,18 +197,17 @@ public final class ExchangeSettings {
 
     /** Returns the {@code ReferenceChange} that carries {@code updates}. */
     public static byte[] encodeReferenceChange(List<? extends ReferenceUpdate> updates) {
-        return encodePart(updates, /* limitVersion= */ 0, /* hasNextPart= */ false);
+        return encodePart(updates, /* hasNextPart= */ false);
     }
 
     /** Returns one {@code ReferenceChange} for each of {@code parts}. No other may come between them. */
-    public static List<byte[]> encodeReferenceChanges(
-            List<? extends List<? extends ReferenceUpdate>> parts, int limitVersion) {
+    public static List<byte[]> encodeReferenceChanges(List<? extends List<? extends ReferenceUpdate>> parts) {
         return IntStream.range(0, parts.size())
-                .mapToObj(index -> encodePart(parts.get(index), limitVersion, index < parts.size() - 1))
+                .mapToObj(index -> encodePart(parts.get(index), index < parts.size() - 1))
                 .toList();
     }
 
-    private static byte[] encodePart(List<? extends ReferenceUpdate> updates, int limitVersion, boolean hasNextPart) {
+    private static byte[] encodePart(List<? extends ReferenceUpdate> updates, boolean hasNextPart) {
         var bytes = new ByteArrayOutputStream();
         try (var output = new DataOutputStream(bytes)) {
             for (ReferenceUpdate update : updates) {
@@ -229,7 +222,7 @@ public final class ExchangeSettings {
         return Messages.encode(
                 new ReferenceChangeEncoder(),
                 change -> change.updateCount(updates.size())
-                        .limitVersion(limitVersion)
+                        .limitVersion(0)
                         .changeNumber(0)
                         .putUpdates(bytes.toByteArray(), 0, bytes.size()));
     }

@@ -6,164 +6,185 @@ import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.prices.ContractPrices;
+import io.tidemark.margin.prices.MarkTable;
+import io.tidemark.margin.prices.PriceMath;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
- * Keeps a model's marks, and each member's lowest profit per product since an operator's marks. It suits requests that are
- * sent one at a time: all fills of one request are valued before the marks follow them.
+ * Keeps a model's marks, from plain lists of orders and trades, and the fills that limit withdrawals. It suits requests that are sent one at
+ * a time, with enough time between them for the marks to follow.
  */
 final class PlainValuation {
+    private static final int POLLS_PER_REQUEST = 22;
+
+    private record Quote(int contract, Side side, long price, long quantity, long filledLots, boolean isEvidence) {}
+
     private final ReferenceData data;
     private final PortfolioCalculator calculator;
-    private final PlainMarks marks;
+    private final MarkTable table;
+    private final Map<Long, Quote> quotesByOrderId = new HashMap<>();
     private final Map<Long, List<AuditedEvent>> unappliedFillsByTrade = new TreeMap<>();
-    private final long[] anchorNumbers;
-    private final LongSummaryStatistics[] marksSinceAnchors;
-    private long anchorCount;
+    private final List<AuditedEvent> unconfirmedFills = new ArrayList<>();
 
-    /** By member and product. */
-    private final Book[][] books;
+    /** A shortfall follows the move of a mark, so the orders that it cancels were evidence for that move. */
+    private final List<Long> shortfallOrderIds = new ArrayList<>();
 
-    private final class Book {
-        final long[] netLots = new long[data.getContractCount()];
-        long cost;
-        long lowestProfit;
-
-        /** Anchors up to this number confirm nothing. */
-        long anchorNumber;
-
-        final BitSet filledContracts = new BitSet();
-
-        long computeProfit() {
-            return IntStream.range(0, netLots.length)
-                            .mapToLong(contract -> netLots[contract] * calculator.getLotValue(contract))
-                            .sum()
-                    - cost;
-        }
-
-        void addLots(int contract, long lots, long price) {
-            netLots[contract] += lots;
-            cost += lots * data.computeLotValue(contract, price);
-        }
-
-        void confirmProfit() {
-            int[] held = IntStream.range(0, netLots.length)
-                    .filter(contract -> netLots[contract] != 0)
-                    .toArray();
-            if (IntStream.of(held)
-                    .allMatch(contract -> anchorNumbers[contract] > anchorNumber
-                            || (!filledContracts.get(contract) && computeGainSinceWorstMark(contract) == 0))) {
-                long remainingGain = IntStream.of(held)
-                        .mapToLong(this::computeGainSinceWorstMark)
-                        .sum();
-                anchorNumber = remainingGain == 0
-                        ? anchorCount
-                        : IntStream.of(held)
-                                .mapToLong(contract -> anchorNumbers[contract])
-                                .min()
-                                .orElseThrow();
-                filledContracts.clear();
-                lowestProfit = Math.max(lowestProfit, computeProfit() - remainingGain);
-            }
-        }
-
-        long computeGainSinceWorstMark(int contract) {
-            LongSummaryStatistics range = marksSinceAnchors[contract];
-            long worstMark = netLots[contract] > 0 ? range.getMin() : range.getMax();
-            return netLots[contract] * (calculator.getLotValue(contract) - data.computeLotValue(contract, worstMark));
-        }
-
-        long computeLossAtImpliedPrices() {
-            return IntStream.range(0, netLots.length)
-                    .mapToLong(contract -> netLots[contract]
-                            * (calculator.getLotValue(contract)
-                                    - data.computeLotValue(contract, marks.computeImpliedPrice(contract))))
-                    .filter(loss -> loss > 0)
-                    .sum();
-        }
-    }
+    /** By member and contract. */
+    private final long[][] netLots;
 
     /** Sets the marks of {@code calculator} from now on. */
     PlainValuation(Exchange exchange, PortfolioCalculator calculator) {
         data = exchange.referenceData();
         this.calculator = calculator;
-        marks = new PlainMarks(exchange);
-        anchorNumbers = new long[data.getContractCount()];
-        marksSinceAnchors = new LongSummaryStatistics[data.getContractCount()];
-        Arrays.setAll(
-                marksSinceAnchors,
-                contract -> LongStream.of(calculator.getMark(contract)).summaryStatistics());
-        books = new Book[data.getMemberCount()][data.getProductCount()];
-        Arrays.stream(books).forEach(memberBooks -> Arrays.setAll(memberBooks, product -> new Book()));
+        table = new MarkTable(data, exchange.computeOpenInterests(), owner -> true);
+        netLots = new long[data.getMemberCount()][data.getContractCount()];
         PositionStore carried = exchange.createPositionStore(account -> true);
         for (int account = 0; account < data.getAccountCount(); account++) {
             for (int contract = 0; contract < data.getContractCount(); contract++) {
-                long lots = carried.getLots(account, contract, true) - carried.getLots(account, contract, false);
-                getBook(account, contract).addLots(contract, lots, calculator.getMark(contract));
+                netLots[data.getAccountMember(account)][contract] +=
+                        carried.getLots(account, contract, true) - carried.getLots(account, contract, false);
             }
         }
     }
 
     void setOperatorMark(int contract, long price) {
-        marks.setAnchor(contract, price);
-        anchorNumbers[contract] = ++anchorCount;
+        table.setOperatorMark(contract, price, /* isWholeProduct= */ false);
+        table.confirmMark(contract);
         calculator.setMark(contract, price);
-        marksSinceAnchors[contract] = LongStream.of(price).summaryStatistics();
-        for (Book[] memberBooks : books) {
-            memberBooks[data.getContract(contract).product()].confirmProfit();
-        }
-        recordLowestProfits();
+        unconfirmedFills.removeIf(fill -> fill.contract() == contract);
+        quotesByOrderId.replaceAll((orderId, quote) -> quote.contract() != contract
+                ? quote
+                : new Quote(contract, quote.side(), quote.price(), quote.quantity(), quote.filledLots(), false));
     }
 
     /** Fills from different gateways arrive in any order, so they wait for {@link #applyTrades}. */
-    void addFill(AuditedEvent fill) {
-        unappliedFillsByTrade
-                .computeIfAbsent(fill.tradeId(), tradeId -> new ArrayList<>())
-                .add(fill);
+    void addEvent(AuditedEvent event) {
+        Quote quote = quotesByOrderId.get(event.orderId());
+        switch (event.type()) {
+            case ACCEPTED -> putQuote(event, event.price(), event.quantity(), 0, true);
+            case REPLACED -> {
+                boolean losesPriority = event.price() != quote.price() || event.quantity() > quote.quantity();
+                putQuote(
+                        event,
+                        event.price(),
+                        event.quantity(),
+                        quote.filledLots(),
+                        quote.isEvidence() || losesPriority);
+            }
+            case FILLED -> {
+                putQuote(
+                        event,
+                        quote.price(),
+                        quote.quantity(),
+                        quote.filledLots() + event.quantity(),
+                        quote.isEvidence());
+                netLots[data.getAccountMember(event.account())][event.contract()] += getSignedLots(event);
+                unconfirmedFills.add(event);
+                unappliedFillsByTrade
+                        .computeIfAbsent(event.tradeId(), tradeId -> new ArrayList<>())
+                        .add(event);
+            }
+            case CANCELLED -> {
+                if (event.reason() == Reason.SHORTFALL) {
+                    shortfallOrderIds.add(event.orderId());
+                } else {
+                    quotesByOrderId.remove(event.orderId());
+                }
+            }
+            default -> {}
+        }
     }
 
     void applyTrades() {
         for (List<AuditedEvent> sides : unappliedFillsByTrade.values()) {
-            for (AuditedEvent fill : sides) {
-                long lots = fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
-                getBook(fill.account(), fill.contract()).addLots(fill.contract(), lots, fill.price());
-                getBook(fill.account(), fill.contract()).filledContracts.set(fill.contract());
+            AuditedEvent fill = sides.get(0);
+            if (MarkTable.areIndependent(data, fill.account(), sides.get(1).account())) {
+                table.getReport(fill.contract()).trades.addTrade(fill.price(), fill.quantity());
             }
-            recordLowestProfits();
-            marks.addTrade(sides.get(0), sides.get(1));
         }
         unappliedFillsByTrade.clear();
-        for (int contract = 0; contract < data.getContractCount(); contract++) {
-            calculator.setMark(contract, marks.computeMark(contract));
-            marksSinceAnchors[contract].accept(calculator.getMark(contract));
-        }
-        recordLowestProfits();
+        IntStream.range(0, POLLS_PER_REQUEST).forEach(poll -> pollBooks());
+        shortfallOrderIds.forEach(quotesByOrderId::remove);
+        shortfallOrderIds.clear();
     }
 
-    /** Returns, in cents, how far the member's profits are above their lowest points, or above those at the implied prices. */
+    /** Returns, in cents, how far the member's profit is above its worst profit. */
     long computeUnconfirmedGain(int member) {
-        return Arrays.stream(books[member])
-                .mapToLong(book -> MarginMath.roundDownToCents(
-                        Math.max(book.computeProfit() - book.lowestProfit, book.computeLossAtImpliedPrices())))
-                .sum();
+        return MarginMath.roundDownToCents(IntStream.range(0, data.getContractCount())
+                .mapToLong(contract -> computeUnconfirmedGain(member, contract))
+                .sum());
     }
 
-    private void recordLowestProfits() {
-        Arrays.stream(books)
-                .flatMap(Arrays::stream)
-                .forEach(book -> book.lowestProfit = Math.min(book.lowestProfit, book.computeProfit()));
+    /** The worst profit is that at the lowest price without the sales, or at the highest price without the purchases. */
+    private long computeUnconfirmedGain(int member, int contract) {
+        List<AuditedEvent> fills = unconfirmedFills.stream()
+                .filter(fill -> fill.contract() == contract && data.getAccountMember(fill.account()) == member)
+                .toList();
+        ContractPrices prices = table.getPrices(contract);
+        LongSummaryStatistics range = LongStream.concat(
+                        LongStream.of(prices.low, prices.high), fills.stream().mapToLong(AuditedEvent::price))
+                .summaryStatistics();
+        return Stream.of(Side.SELL, Side.BUY)
+                .mapToLong(ignoredSide -> {
+                    long value =
+                            data.computeLotValue(contract, ignoredSide == Side.SELL ? range.getMin() : range.getMax());
+                    long ignoredProfit = fills.stream()
+                            .filter(fill -> fill.side() == ignoredSide)
+                            .mapToLong(fill ->
+                                    getSignedLots(fill) * (value - data.computeLotValue(contract, fill.price())))
+                            .sum();
+                    return netLots[member][contract] * (calculator.getLotValue(contract) - value) + ignoredProfit;
+                })
+                .max()
+                .orElseThrow();
     }
 
-    private Book getBook(int account, int contract) {
-        return books[data.getAccountMember(account)][data.getContract(contract).product()];
+    private void putQuote(AuditedEvent event, long price, long quantity, long filledLots, boolean isEvidence) {
+        quotesByOrderId.put(
+                event.orderId(), new Quote(event.contract(), event.side(), price, quantity, filledLots, isEvidence));
+    }
+
+    private void pollBooks() {
+        for (int contract = 0; contract < data.getContractCount(); contract++) {
+            table.updateReport(
+                    contract,
+                    -findDepthRank(contract, Side.BUY, /* sign= */ -1),
+                    findDepthRank(contract, Side.SELL, /* sign= */ 1),
+                    table.getReport(contract).settledOpenInterest);
+        }
+        for (int engine = 0; engine < data.getEngineCount(); engine++) {
+            table.beginPoll(engine);
+            table.applyReports(engine, /* isCurrentDay= */ true);
+        }
+        IntStream.range(0, data.getContractCount())
+                .forEach(contract -> calculator.setMark(contract, table.getPrices(contract).mark));
+    }
+
+    /** Sorts the side's lots by {@code sign * price}, and returns that value of the last lot of the mark volume. */
+    private long findDepthRank(int contract, Side side, int sign) {
+        int volume = table.getReport(contract).getVolume();
+        return quotesByOrderId.values().stream()
+                .filter(quote -> quote.contract() == contract && quote.side() == side && quote.isEvidence())
+                .flatMapToLong(quote -> LongStream.generate(() -> sign * quote.price())
+                        .limit(Math.min(volume, quote.quantity() - quote.filledLots())))
+                .sorted()
+                .skip(volume - 1)
+                .findFirst()
+                .orElse(PriceMath.INFINITY);
+    }
+
+    private static long getSignedLots(AuditedEvent fill) {
+        return fill.side() == Side.BUY ? fill.quantity() : -fill.quantity();
     }
 }

@@ -161,6 +161,7 @@ final class SingleBalanceModel {
     }
 
     private void applyEvent(AuditedEvent event) {
+        valuation.addEvent(event);
         Order order = orderById.get(event.orderId());
         if (event.type() == HistoryType.ACCEPTED || event.type() == HistoryType.REPLACED) {
             assertThat(event.effect()).as("effect of %s", event).isEqualTo(expectedEffect);
@@ -195,7 +196,6 @@ final class SingleBalanceModel {
             case FILLED -> {
                 orderById.put(event.orderId(), order.withFill(event.quantity()));
                 event.applyFill(positions, data);
-                valuation.addFill(event);
             }
             case CANCELLED -> orderById.remove(event.orderId());
             default -> {}
