@@ -1126,7 +1126,7 @@ components:
         product: { $ref: '#/components/schemas/Name' }
         lead: { $ref: '#/components/schemas/Name' }
         designated: { type: boolean, description: Whether an operator has chosen the lead }
-        idle: { type: boolean, description: "Whether the product's other contracts are traded or quoted, and the lead is not" }
+        idle: { type: boolean, description: "Whether the product's other contracts keep trading while the lead has no trade and no two-sided quote" }
         mark_volume: { type: integer, format: int64 }
     LeadPage:
       type: object

@@ -27,12 +27,15 @@ final class FundsMonitor {
     /** Whether a gateway's report arrived in this entry. */
     private boolean hasNewReport;
 
-    /** The members whose figures changed in this entry, and those in one of the two maps. */
+    /** The members whose figures changed in this entry, and those in one of the maps by member. */
     private final BitSet membersToReview = new BitSet();
 
     private final BitSet membersInMarginCall = new BitSet();
 
-    /** By member, the version of the marks at which a margin call must be confirmed. */
+    /** By member, the time of its last fill before a margin call, which the polls behind its marks must follow. */
+    private final Map<Integer, Long> unpolledMarginCalls = new TreeMap<>();
+
+    /** By member, the version of the marks at which a margin call must be confirmed once those polls have arrived. */
     private final Map<Integer, Long> unconfirmedMarginCalls = new TreeMap<>();
 
     private final Map<Integer, Shortfall> shortfalls = new TreeMap<>();
@@ -132,7 +135,11 @@ final class FundsMonitor {
             LedgerMember member = members.getMember(index);
             reviewMarginCall(member);
             reviewShortfall(member, gatewayPositions);
-            membersToReview.set(index, unconfirmedMarginCalls.containsKey(index) || shortfalls.containsKey(index));
+            membersToReview.set(
+                    index,
+                    unpolledMarginCalls.containsKey(index)
+                            || unconfirmedMarginCalls.containsKey(index)
+                            || shortfalls.containsKey(index));
         }
     }
 
@@ -157,15 +164,17 @@ final class FundsMonitor {
         exposures.writeSnapshot(output);
         Snapshots.writeBits(output, membersToReview);
         Snapshots.writeBits(output, membersInMarginCall);
-        Snapshots.writeEach(output, unconfirmedMarginCalls.entrySet(), entry -> {
-            output.writeInt(entry.getKey());
-            output.writeLong(entry.getValue());
-        });
+        writeLongsByIndex(output, unconfirmedMarginCalls);
         Snapshots.writeEach(output, shortfalls.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             entry.getValue().writeSnapshot(output);
         });
-        Snapshots.writeEach(output, earlierMarginRates.entrySet(), entry -> {
+        writeLongsByIndex(output, earlierMarginRates);
+        writeLongsByIndex(output, unpolledMarginCalls);
+    }
+
+    private static void writeLongsByIndex(DataOutput output, Map<Integer, Long> values) throws IOException {
+        Snapshots.writeEach(output, values.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             output.writeLong(entry.getValue());
         });
@@ -180,6 +189,7 @@ final class FundsMonitor {
                 input,
                 () -> getOrAddShortfall(members.getMember(input.readInt())).readSnapshot(input));
         Snapshots.readEach(input, () -> earlierMarginRates.put(input.readInt(), input.readLong()));
+        Snapshots.readEach(input, () -> unpolledMarginCalls.put(input.readInt(), input.readLong()));
     }
 
     /**
@@ -217,16 +227,15 @@ final class FundsMonitor {
         return areCurrent;
     }
 
-    /** A fill looks like a loss at marks that are older than it, so a margin call starts only at the latest marks. */
     private void reviewMarginCall(LedgerMember member) {
         boolean isInMarginCall = member.getMarginCall() > 0;
         if (isInMarginCall && !membersInMarginCall.get(member.index)) {
-            long version = unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion());
-            if (!corrector.requireVersion(member, version)) {
+            if (!confirmMarginCall(member)) {
                 return;
             }
             shard.getCounter(LedgerCounter.MARGIN_CALLS_TOTAL).increment();
         }
+        unpolledMarginCalls.remove(member.index);
         unconfirmedMarginCalls.remove(member.index);
         if (isInMarginCall != membersInMarginCall.get(member.index)) {
             membersInMarginCall.set(member.index, isInMarginCall);
@@ -238,6 +247,14 @@ final class FundsMonitor {
                 shard.writer.send(gateway, status);
             }
         }
+    }
+
+    /** A fill looks like a loss at marks that are older than it, so a margin call starts only at marks whose polls followed the fill. */
+    private boolean confirmMarginCall(LedgerMember member) {
+        long fillTimeNs = unpolledMarginCalls.computeIfAbsent(member.index, index -> member.lastFillTimeNs);
+        return (unconfirmedMarginCalls.containsKey(member.index) || requireCurrentMarks(member, fillTimeNs))
+                && corrector.requireVersion(
+                        member, unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion()));
     }
 
     private void reviewShortfall(LedgerMember member, GatewayPositions gatewayPositions) {

@@ -38,6 +38,8 @@ final class LedgerMember {
     /** The version of the marks that the figures must have before a claim is denied. */
     long denialVersion;
 
+    long lastFillTimeNs;
+
     // Of the current trading day.
     long openingCash;
     long deposits;
@@ -93,6 +95,7 @@ final class LedgerMember {
         output.writeLong(fillCount);
         output.writeLong(withdrawalHold);
         output.writeLong(denialVersion);
+        output.writeLong(lastFillTimeNs);
         unconfirmedFills.writeSnapshot(output);
     }
 
@@ -109,6 +112,7 @@ final class LedgerMember {
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
         denialVersion = input.readLong();
+        lastFillTimeNs = input.readLong();
         unconfirmedFills.readSnapshot(input);
     }
 }

@@ -153,6 +153,7 @@ final class Members {
         long gainPerLongLot = member.valuation.getLotValue(contract) - lotValue;
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
         member.unconfirmedFills.addFill(contract, isLong ? lots : -lots, lotValue, marks);
+        member.lastFillTimeNs = shard.getNowNs();
         member.fillCount++;
     }
 

@@ -154,8 +154,9 @@ class FundsTest {
 
         cluster.runFor(Duration.ofSeconds(60));
 
-        // Each second, one entry sends the probes and one applies the responses.
-        assertThat(cluster.getEntryCount(cluster.layout.getShardGroup(0))).isEqualTo(entryCount + 30 + 2 * 60);
+        // Twice a second, one entry sends the probes and one applies each engine's response. The owner's waits for a
+        // poll.
+        assertThat(cluster.getEntryCount(cluster.layout.getShardGroup(0))).isEqualTo(entryCount + 30 + 6 * 60);
         assertThat(exchange.getCounter(0, LedgerCounter.CORRECTION_PASSES_TOTAL))
                 .isEqualTo(passCount);
     }
@@ -163,9 +164,10 @@ class FundsTest {
     @Test
     void progressShowsWhenAShardHasTheMarkOfATrade() {
         exchange.executeTrade("S0", "X1", Side.BUY, 1, "100");
+        exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 10_000_00);
         exchange.sendMark("X1", "101");
-        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 5, "102");
-        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 5, "102");
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 20, "102");
+        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 20, "102");
         cluster.runFor(Duration.ofMillis(20));
         FeedPosition target = cluster.getEngine(0).listFeedPositions().get(1);
 
@@ -176,7 +178,7 @@ class FundsTest {
         LedgerProgress progress = cluster.getLedger(1).getProgress();
         assertThat(progress.feeds().get(0)).isEqualTo(target);
         assertThat(progress.correctedVersion()).isEqualTo(progress.latestVersion());
-        assertThat(exchange.getFunds("LARGE").markedEquity()).isEqualTo(1_000_025_00);
+        assertThat(exchange.getFunds("LARGE").markedEquity()).isEqualTo(999_980_00);
     }
 
     @Test

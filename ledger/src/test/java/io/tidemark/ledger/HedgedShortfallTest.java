@@ -38,7 +38,8 @@ class HedgedShortfallTest {
         exchange.setMark("X1", "95");
 
         cluster.healChannels();
-        cluster.runFor(Duration.ofMillis(20));
+        // The shard waits for the next poll.
+        cluster.runFor(Duration.ofMillis(120));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled shortfall");
     }

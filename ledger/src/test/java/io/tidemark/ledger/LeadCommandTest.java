@@ -6,7 +6,6 @@ import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.ExchangeInfo.LeadInfo;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -49,9 +48,8 @@ class LeadCommandTest {
 
     @Test
     void leadIsIdleWhileOnlyOtherContractsTrade() {
-        for (int round = 0; round < 15; round++) {
-            market.openLots("BACK", 20, "100");
-            market.cluster.runFor(Duration.ofSeconds(5));
+        for (int round = 0; round < 100; round++) {
+            market.openLots("BACK", 1, "100");
         }
         assertThat(listLeads()).extracting(LeadInfo::idle).containsExactly(true);
         assertThat(market.cluster.getLedger(0).getCounters().getValue("idle_leads"))

@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,7 +65,7 @@ class SlicedCorrectionTest {
         cluster.runFor(Duration.ofMillis(10));
         exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 500, "100");
         long orderId = exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 500, "100");
-        cluster.runFor(Duration.ofMillis(30));
+        cluster.runFor(Duration.ofMillis(130));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
         assertThat(exchange.getFunds("WIDE").requirement())
@@ -93,7 +94,7 @@ class SlicedCorrectionTest {
                 .isEqualTo(1_000_00);
 
         cluster.healChannels();
-        cluster.runFor(Duration.ofMillis(20));
+        cluster.runFor(Duration.ofMillis(120));
 
         assertThat(exchange.transferOutcomes)
                 .extracting(TestExchange.TransferOutcome::reason)
@@ -104,21 +105,23 @@ class SlicedCorrectionTest {
     void fallThatReversesDuringAPassCountsForTheMembersAtItsEnd() {
         exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 900_000_00);
         exchange.executeTrade("Z", "X2", Side.BUY, 1, "100");
-        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 499, "90");
-        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 500, "100");
         cluster.runFor(Duration.ofSeconds(2));
 
-        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 499, "90");
-        cluster.runFor(Duration.ofMillis(2));
-        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 500, "100");
-        cluster.runFor(Duration.ofMillis(5));
+        // Both price sets arrive before a pass can value LAST at the first.
+        cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(0));
+        for (String price : List.of("90", "100")) {
+            exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 20, price);
+            exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 20, price);
+            cluster.runFor(Duration.ofMillis(150));
+        }
+        cluster.healChannels();
+        cluster.runStep();
         cluster.restoreSecondReplicas();
         cluster.runFor(Duration.ofSeconds(2));
 
-        // The lowest mark of X2 is 90.0625.
         assertThat(exchange.getFunds("LAST"))
                 .returns(1_000_00L, LedgerFunds::recordedEquity)
-                .returns(900_63L, LedgerFunds::withdrawableEquity);
+                .returns(900_00L, LedgerFunds::withdrawableEquity);
     }
 
     /** The first half of the accounts is long one lot of X1, and the second half is short one. */

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.Exchange;
 import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
@@ -13,12 +14,15 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Engine 0 owns X1, whose lower limit is 500.00 a lot below its price. Member SMALL has 1,000.00 on shard 0. */
+/** Engine 0 has X1, whose lower limit is 500.00 a lot below its price, and owns its product. Engine 1 has X2 and Y1. Member SMALL has 1,000.00 on shard 0. */
 class StaleFeedTest {
     private static final int SMALL = 0;
     private static final Duration STALE_TIMEOUT = Duration.ofNanos(PriceProbes.MAX_AGE_NS);
 
-    private final TestExchange exchange = TestExchange.createDefault();
+    private final TestExchange exchange = new TestExchange(new Exchange(TestExchange.createReferenceData()
+            .addProduct("Y", "0.1", "20", 1_000, 1_000)
+            .addContract("Y1", "Y", 1, "10", "0.0625", "100", "50", "150", "0", 1)
+            .build()));
     private final TestCluster cluster = exchange.cluster;
 
     @Test
@@ -41,13 +45,14 @@ class StaleFeedTest {
 
     @Test
     void memberThatCoversTheAdverseLimitTradesOnAndKeepsItsOrders() {
-        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 2_000_00);
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 2_200_00);
         exchange.executeTrade("S1", "X1", Side.BUY, 1, "100");
         long restingOrderId = exchange.placeBuyOrder("S0", 1, "99");
         cutFeed();
         cluster.runFor(Duration.ofSeconds(20));
 
-        // 3,000.00, less 500.00 at the limit, 100.00 of margin, 100.00 frozen, the 2,000.00 that this freeze can lose
+        // 3,200.00, less 500.00 at the limit, 100.00 of margin, 100.00 frozen, the 2,200.00 that this freeze can lose
+        // or need
         // and the silent engine's slice.
         assertThat(buyHealthyContract(3)).isEqualTo("rejected credit_unavailable");
         assertThat(buyHealthyContract(2)).isEqualTo("accepted");
@@ -289,7 +294,7 @@ class StaleFeedTest {
     }
 
     private String buyHealthyContract(long quantity) {
-        return buyContract("X2", quantity);
+        return buyContract("Y1", quantity);
     }
 
     private String buyContract(String contract, long quantity) {

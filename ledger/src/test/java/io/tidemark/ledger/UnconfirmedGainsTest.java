@@ -76,13 +76,17 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    void markOfOneContractInventsNoGainInAnother() {
+    void markOfOneContractLeavesAnothersPurchaseAtItsLow() {
         market.completeCommand(createMark("BACK", "100"));
         market.openLots("FRONT", 500, "107");
         buyLots("BACK", 10, "107");
         market.completeCommand(createMark("FRONT", "107"));
         market.completeCommand(createMark("FRONT", "107"));
 
+        // The 10 new lots lose 700 at the low of BACK, and the lot of FRONT has a confirmed gain of 70.
+        assertWithheld("630");
+
+        market.completeCommand(createMark("BACK", "107"));
         // The two carried lots have gained 140, which is no cash yet.
         assertWithheld("0");
     }
@@ -159,7 +163,8 @@ class UnconfirmedGainsTest {
 
         market.healChannels();
 
-        assertWithheld("800");
+        // All 11 lots count at 90, without the sales.
+        assertWithheld("1100");
     }
 
     @Test
@@ -216,18 +221,18 @@ class UnconfirmedGainsTest {
 
         market.healChannels();
 
-        // The profit is 400 above its lowest point, and recorded equity omits the 200 that exceed the cash.
-        assertWithheld("200");
+        // The carried lots count at the lows of 80 and 90.
+        assertWithheld("300");
     }
 
     @Test
-    void reversalBetweenTwoPassesWithholdsNothingFromASpread() {
+    void reversalBetweenTwoPassesCountsTheLongLotsOfASpreadAtTheFall() {
         market.executeTrade("L", "M", "BACK", Effect.OPEN, 2, "100");
         market.openLots("FRONT", 1_000, "100");
 
         reverseFallInOneBacklog();
 
-        assertWithheld("0");
+        assertWithheld("200");
     }
 
     @Test
@@ -241,12 +246,12 @@ class UnconfirmedGainsTest {
 
         market.healChannels();
 
-        // The second lot of FRONT and the lot of BACK have each gained 100 since the fall.
-        assertWithheld("200");
+        // The second lot of FRONT and the lot of BACK count at their lows of 80 and 90.
+        assertWithheld("300");
     }
 
     @Test
-    void reversalBetweenTwoPassesWithholdsTheGainOfTheUnhedgedLots() {
+    void reversalBetweenTwoPassesCountsAllLongLotsOfAPartialHedgeAtTheFall() {
         buyLots("FRONT", 2, "100");
         market.executeTrade("L", "M", "BACK", Effect.OPEN, 2, "100");
         market.openLots("FRONT", 1_000, "100");
@@ -254,7 +259,7 @@ class UnconfirmedGainsTest {
 
         reverseFallInOneBacklog();
 
-        assertWithheld("200");
+        assertWithheld("400");
     }
 
     @Test
@@ -374,7 +379,7 @@ class UnconfirmedGainsTest {
     }
 
     @Test
-    void earlierClosesOfAContinuousTraderExpire() {
+    void earlierClosesOfAContinuousTraderCountUntilAConfirmation() {
         buyLots("NEXT", 60, "100");
         market.openLots("FRONT", 1_000, "100");
         for (int close = 0; close < 60; close++) {
@@ -383,10 +388,9 @@ class UnconfirmedGainsTest {
 
         reverseFallInOneBacklog();
 
-        // Each lot counts 100. The two held lots and the 14 closes of the last 2 s are the most that may count.
-        LedgerFunds funds = market.exchange.getFunds("M");
-        assertThat(funds.recordedEquity() - funds.withdrawableEquity())
-                .isBetween(Money.parse("200"), Money.parse("1600"));
+        assertWithheld("6200");
+        market.completeCommand(new Command.ConfirmMarks("P"));
+        assertWithheld("0");
     }
 
     @Test
@@ -499,23 +503,23 @@ class UnconfirmedGainsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {0, 100, 200, 300, 400, 500, 600, 700, 800, 900})
-    void purchaseOnAnotherEngineSoonAfterAReversalAddsNoGain(int phaseMs) {
+    void purchaseOnAnotherEngineAfterAReversalCountsAtTheFall(int phaseMs) {
         market.cluster.runFor(Duration.ofMillis(phaseMs));
         sendTrade("C", "L", "FRONT", 1_000, "90");
         sendTrade("C", "L", "FRONT", 1_000, "100");
 
         buyLots("BACK", 10, "100");
 
-        assertWithheld("200");
+        assertWithheld("1200");
     }
 
     @Test
-    void closeOnAnotherEngineRightBeforeAFallGainsNothing() {
+    void closeOnAnotherEngineRightBeforeAFallCountsAtTheFall() {
         sendClose("BACK", "100");
 
         sendTrade("C", "L", "FRONT", 1_000, "90");
 
-        assertWithheld("0");
+        assertWithheld("100");
     }
 
     private void reverseFallAfterAnUnreportedFill(Duration delay) {

@@ -80,7 +80,7 @@ public record ExchangeInfo(
      * The contract that a product's marks follow.
      *
      * @param designated whether an operator has chosen the lead
-     * @param idle whether trades or quotes are moving the product's other contracts, and not the lead
+     * @param idle whether the product's other contracts keep trading while the lead has no trade and no two-sided quote
      */
     public record LeadInfo(String product, String lead, boolean designated, boolean idle, long markVolume) {}
 

@@ -24,6 +24,7 @@ public final class LedgerImporter {
         getField(ledger, "leases", GrantedLeases.class).writeSnapshot(output);
         getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
         getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
+        output.writeInt(/* unpolledMarginCalls */ 0);
         MarkSections.writeFeeds(ledger, output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
         getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
