@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -18,8 +19,14 @@ import java.util.stream.IntStream;
  * times its price. Accounts C and L carry the open interest and trade with each other. Member M has 20,000.
  */
 final class MarkFixture {
+    /** Longer than the 1 s for which a month's trades must contradict its mark, and a poll. */
+    static final Duration SPREAD_DELAY = Duration.ofMillis(1_200);
+
     final TestExchange exchange;
     final TestCluster cluster;
+
+    /** Whether each trade is followed by the time that a spread needs, and by {@link #designateLargestContract}. */
+    private boolean isRolling;
 
     MarkFixture(long frontLots, long nextLots, long backLots) {
         ReferenceData data = ReferenceData.builder()
@@ -47,6 +54,13 @@ final class MarkFixture {
         cluster = exchange.cluster;
     }
 
+    /** Returns a market in which an operator rolls whenever a trade has changed the contract with the largest open interest. */
+    static MarkFixture createRolling(long frontLots, long nextLots, long backLots) {
+        var market = new MarkFixture(frontLots, nextLots, backLots);
+        market.isRolling = true;
+        return market;
+    }
+
     void openLots(String contract, long quantity, String price) {
         executeTrade("C", "L", contract, Effect.OPEN, quantity, price);
     }
@@ -61,6 +75,23 @@ final class MarkFixture {
         long orderId = exchange.sendOrder(buyer, contract, Side.BUY, effect, quantity, price);
         cluster.runFor(TestExchange.QUIESCENCE_DELAY);
         assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
+        if (isRolling) {
+            cluster.runFor(SPREAD_DELAY.minus(TestExchange.QUIESCENCE_DELAY));
+            designateLargestContract();
+        }
+    }
+
+    long getOpenInterest(int contract) {
+        return cluster.getLedger(0)
+                .getLots(exchange.getReferenceData().requireAccount("L"), contract, /* longSide= */ false);
+    }
+
+    void designateLargestContract() {
+        int largest = IntStream.range(0, exchange.getReferenceData().getContractCount())
+                .reduce((first, second) -> getOpenInterest(second) > getOpenInterest(first) ? second : first)
+                .orElseThrow();
+        exchange.executeCommand(new Command.SetLead(
+                exchange.getReferenceData().getContract(largest).name()));
     }
 
     void completeCommand(Command command) {

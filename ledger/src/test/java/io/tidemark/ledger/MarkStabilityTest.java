@@ -20,7 +20,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
 class MarkStabilityTest {
-    private final MarkFixture market = new MarkFixture(5_010, 5_000, 0);
+    private final MarkFixture market = MarkFixture.createRolling(5_010, 5_000, 0);
 
     @Test
     void rollAfterAFallMovesNoMark() {
@@ -175,9 +175,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B330: a mark of the next month that follows all other marks and trades shows no basis",
-            withExceptions = AssertionError.class)
     void markOfTheLeadAndThenOfTheNextMonthShowsABasis() {
         market.completeCommand(createMark("FRONT", "100"));
         market.completeCommand(createMark("NEXT", "108"));
@@ -236,16 +233,13 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B337: steps above 1/16 of the range of limits add up in the bases of two alternating leads",
-            withExceptions = AssertionError.class)
     void idleMonthFollowsLargeStepsAtWhichTwoMonthsTakeTheLeadInTurn() {
         assertThatIdleMonthFollowsSteps(3);
     }
 
     /** The price rises six times by {@code step}, each time in the month that then takes the lead. */
     private static void assertThatIdleMonthFollowsSteps(int step) {
-        var evenMarket = new MarkFixture(7_000, 5_000, 0);
+        var evenMarket = MarkFixture.createRolling(7_000, 5_000, 0);
         int price = 100;
         for (int roll = 0; roll < 6; roll++) {
             String newLead = roll % 2 == 0 ? "NEXT" : "FRONT";
@@ -259,9 +253,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B224: one lot of the new lead next to the previous lead's last trades hides the basis",
-            withExceptions = AssertionError.class)
     void oneLotOfTheNewLeadErasesNoBasis() {
         market.closeLots("NEXT", 500, "108");
         market.openLots("FRONT", 500, "100");
@@ -289,9 +280,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B360: a month with a basis that has traded since its mark stops one basis before the limit",
-            withExceptions = AssertionError.class)
     void monthThatTradedAfterItsMarkFollowsALeadWithABasisToTheLimit() {
         market.closeLots("NEXT", 500, "108");
         market.openLots("FRONT", 500, "100");
@@ -308,9 +296,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B361: a month that is first marked at a limit does not share the lead's basis",
-            withExceptions = AssertionError.class)
     void monthThatIsFirstMarkedAtALimitSharesTheLeadsBasis() {
         rollAndRiseTo("120");
         Stream.of("NEXT", "FRONT", "BACK").forEach(contract -> market.completeCommand(createMark(contract, "120")));
@@ -373,9 +358,6 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B352: a mark toward the price of a lead with a basis counts as a new distance, not as a move",
-            withExceptions = AssertionError.class)
     void markThatAnticipatesAMoveOfALeadWithABasisCountsOnce() {
         market.closeLots("NEXT", 500, "93");
         market.openLots("FRONT", 500, "100");
@@ -401,11 +383,8 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B336: a basis is missed if the new lead's engine has not heard of the previous lead's trades yet",
-            withExceptions = AssertionError.class)
     void rollKeepsABasisIfThePreviousLeadsTradesArriveLate() {
-        var closeMarket = new MarkFixture(5_000, 0, 4_000);
+        var closeMarket = MarkFixture.createRolling(5_000, 0, 4_000);
         closeMarket.openLots("BACK", 500, "108");
         closeMarket.delayFeedTo(1);
         sendTrade(closeMarket, "FRONT", 500, "100");
@@ -419,7 +398,7 @@ class MarkStabilityTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 20})
     void rollOnTwoEnginesKeepsABasisWithinOnePublicationInterval(int lotsPerTrade) {
-        var closeMarket = new MarkFixture(5_000, 0, 3_500);
+        var closeMarket = MarkFixture.createRolling(5_000, 0, 3_500);
         Duration interval = Duration.ofMillis(4);
         closeMarket.openLots("FRONT", 500, "100");
         // A publication starts the interval.
@@ -450,7 +429,7 @@ class MarkStabilityTest {
 
     @Test
     void fewLotsOnAnEngineThatMissedTheLeadsGrowthMoveOnlyTheirOwnMark() {
-        var thinMarket = new MarkFixture(1, 0, 0);
+        var thinMarket = MarkFixture.createRolling(1, 0, 0);
         thinMarket.delayFeedTo(1);
         thinMarket.openLots("FRONT", 5_000, "100");
         thinMarket.openLots("BACK", 20, "90");
@@ -469,7 +448,7 @@ class MarkStabilityTest {
 
     @Test
     void thinMonthLeadsOnceTheBusyOneHasClosed() {
-        var thinMarket = new MarkFixture(0, 0, 0);
+        var thinMarket = MarkFixture.createRolling(0, 0, 0);
         thinMarket.openLots("FRONT", 5_000, "100");
         thinMarket.closeLots("FRONT", 5_000, "100");
 
@@ -480,7 +459,7 @@ class MarkStabilityTest {
 
     @Test
     void productMarkOnAnEngineThatMissedTheLeadsGrowthKeepsTheLead() {
-        var thinMarket = new MarkFixture(1, 0, 0);
+        var thinMarket = MarkFixture.createRolling(1, 0, 0);
         thinMarket.openLots("FRONT", 1, "100");
         thinMarket.cluster.cutChannel(
                 thinMarket.cluster.layout.getEngineGroup(0), thinMarket.cluster.layout.getEngineGroup(1));
@@ -497,7 +476,7 @@ class MarkStabilityTest {
 
     @Test
     void idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead() {
-        var thinMarket = new MarkFixture(1, 0, 0);
+        var thinMarket = MarkFixture.createRolling(1, 0, 0);
         TestCluster cluster = thinMarket.cluster;
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
         cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
@@ -515,11 +494,8 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B276: a single mark after a product's mark with a false lead keeps the false distance",
-            withExceptions = AssertionError.class)
     void idleMonthFollowsTheLeadIfASingleMarkFollowsAProductMarkWithAFalseLead() {
-        var thinMarket = new MarkFixture(1, 0, 0);
+        var thinMarket = MarkFixture.createRolling(1, 0, 0);
         TestCluster cluster = thinMarket.cluster;
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
         cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
@@ -539,11 +515,8 @@ class MarkStabilityTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B490: revising a product's mark with a false lead moves a month away from its later trades",
-            withExceptions = AssertionError.class)
     void tradedMonthKeepsItsPriceAfterAProductMarkWithAFalseLead() {
-        var thinMarket = new MarkFixture(1, 0, 0);
+        var thinMarket = MarkFixture.createRolling(1, 0, 0);
         TestCluster cluster = thinMarket.cluster;
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
         cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
@@ -617,7 +590,7 @@ class MarkStabilityTest {
 
     @Test
     void productMarkLeavesNoDistanceInAContractWhoseEngineIsUnreachable() {
-        var backMarket = new MarkFixture(0, 0, 5_000);
+        var backMarket = MarkFixture.createRolling(0, 0, 5_000);
         backMarket.cluster.isolateGroup(backMarket.cluster.layout.getEngineGroup(0));
         backMarket.completeCommand(createProductMark("BACK", "93"));
 
@@ -702,7 +675,7 @@ class MarkStabilityTest {
 
     @Test
     void openInterestFromTradesWithinOneMemberMovesNoMark() {
-        var thinMarket = new MarkFixture(0, 0, 0);
+        var thinMarket = MarkFixture.createRolling(0, 0, 0);
         thinMarket.openLots("FRONT", 20, "93");
         thinMarket.executeTrade("C", "C", "FRONT", Effect.OPEN, 1_000, "93");
 
@@ -807,7 +780,7 @@ class MarkStabilityTest {
 
     @Test
     void listedContractIgnoresAnExpiredOne() {
-        var idleMarket = new MarkFixture(0, 0, 0);
+        var idleMarket = MarkFixture.createRolling(0, 0, 0);
         idleMarket.completeCommand(new Command.Settle(
                 null, List.of(), null, true, List.of(new Command.Expiry("FRONT", 100 * Prices.ONE))));
         idleMarket.completeCommand(createProductMark("NEXT", "93"));
