@@ -226,7 +226,9 @@ final class ChangeAuthority {
 
     private void checkProbe(ProbedSettlement settlement) {
         Rollout probe = Objects.requireNonNull(rolloutsByNumber.get(settlement.probeNumber()));
-        boolean isAnswered = probe.isComplete(shard.layout, leases);
+        // A settlement at the marks needs the price set of a mark that still waits for its contract's listing.
+        boolean isAnswered = probe.isComplete(shard.layout, leases)
+                && streamRollouts(ChangePlan.Kind.MARK).allMatch(mark -> mark.isComplete(shard.layout, leases));
         if (!isAnswered && shard.getNowNs() < settlement.deadlineNs()) {
             return;
         }

@@ -18,7 +18,7 @@ class BasisPropertyTest {
     private static final int ACTION_COUNT = 60;
     private static final List<String> TRADED_CONTRACTS = List.of("FRONT", "NEXT", "BACK");
 
-    private final MarkFixture market = new MarkFixture(5_000, 3_000, 3_000);
+    private final MarkFixture market = MarkFixture.createRolling(5_000, 3_000, 3_000);
     private final List<String> prices = new ArrayList<>(List.of("100"));
     private SplittableRandom random;
 
@@ -71,7 +71,7 @@ class BasisPropertyTest {
     private String executeTrade(int index) {
         String contract = TRADED_CONTRACTS.get(index);
         long quantity = random.nextInt(1, random.nextInt(3) == 0 ? 20 : 2_500);
-        if (random.nextBoolean() && getOpenInterest(index) >= quantity) {
+        if (random.nextBoolean() && market.getOpenInterest(index) >= quantity) {
             market.closeLots(contract, quantity, prices.get(index));
             return "a close of " + quantity + " " + contract;
         }
@@ -82,7 +82,7 @@ class BasisPropertyTest {
     private void assertThatMarksFollowTheLead() {
         int lead = random.nextInt(TRADED_CONTRACTS.size());
         long totalLots = IntStream.range(0, TRADED_CONTRACTS.size())
-                .mapToLong(this::getOpenInterest)
+                .mapToLong(market::getOpenInterest)
                 .sum();
         market.openLots(TRADED_CONTRACTS.get(lead), totalLots + 1, prices.get(lead));
         List<Long> previousMarks = market.listMarks();
@@ -97,10 +97,5 @@ class BasisPropertyTest {
                     .as("move of contract %d", contract)
                     .isBetween(Math.min(0, move), Math.max(0, move));
         }
-    }
-
-    private long getOpenInterest(int contract) {
-        int account = market.exchange.getReferenceData().requireAccount("L");
-        return market.cluster.getLedger(0).getLots(account, contract, /* longSide= */ false);
     }
 }

@@ -23,6 +23,9 @@ class LeadContractTest {
         for (int lot = 0; lot < 20; lot++) {
             exchange.executeTrade("C", "Y", lot % 2 == 0 ? Side.BUY : Side.SELL, 1, "90");
         }
+        // Those lots took 16 s.
+        assertMarksWithoutMarginCall("100", "100");
+        exchange.executeTrade("C", "Y", Side.BUY, 20, "90");
         assertMarksWithoutMarginCall("100", "90");
         exchange.executeTrade("C", "Y", Side.BUY, 400, "91");
 
@@ -30,8 +33,9 @@ class LeadContractTest {
     }
 
     @Test
-    void twentyLotsDoNotMoveOneLegOfALargeSpread() {
+    void twentyLotsDoNotMoveOneLegOfASpreadInAProductWithALargerMarkVolume() {
         startExchange(createMonths(), "1500", 100, -100);
+        exchange.executeCommand(new Command.SetMarkVolume("P", 50));
         exchange.executeTrade("C", "X", Side.BUY, 500, "100");
 
         exchange.executeTrade("C", "Y", Side.BUY, 20, "110");
@@ -125,6 +129,7 @@ class LeadContractTest {
     }
 
     private void assertMarksWithoutMarginCall(String... expectedMarks) {
+        exchange.cluster.runFor(MarkFixture.SPREAD_DELAY);
         exchange.cluster.restoreSecondReplicas();
         for (int contract = 0; contract < expectedMarks.length; contract++) {
             assertThat(Prices.format(exchange.cluster.getLedger(0).getMark(contract)))

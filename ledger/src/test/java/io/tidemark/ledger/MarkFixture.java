@@ -2,7 +2,6 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.time.Duration;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
@@ -11,6 +10,7 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -25,8 +25,11 @@ final class MarkFixture {
     final TestExchange exchange;
     final TestCluster cluster;
 
-    /** Whether each trade is followed by the time that a spread needs, and by {@link #designateLargestContract}. */
-    private boolean isRolling;
+    /** Whether each trade is followed by the time that a spread needs. */
+    private boolean awaitsSpreads;
+
+    /** Whether each trade is followed by {@link #designateLargestContract}. */
+    boolean isRolling;
 
     MarkFixture(long frontLots, long nextLots, long backLots) {
         ReferenceData data = ReferenceData.builder()
@@ -54,9 +57,16 @@ final class MarkFixture {
         cluster = exchange.cluster;
     }
 
-    /** Returns a market in which an operator rolls whenever a trade has changed the contract with the largest open interest. */
-    static MarkFixture createRolling(long frontLots, long nextLots, long backLots) {
+    /** Returns a market whose marks have followed each trade before the next. */
+    static MarkFixture createSlow(long frontLots, long nextLots, long backLots) {
         var market = new MarkFixture(frontLots, nextLots, backLots);
+        market.awaitsSpreads = true;
+        return market;
+    }
+
+    /** Returns a slow market in which an operator rolls whenever a trade has changed the contract with the largest open interest. */
+    static MarkFixture createRolling(long frontLots, long nextLots, long backLots) {
+        MarkFixture market = createSlow(frontLots, nextLots, backLots);
         market.isRolling = true;
         return market;
     }
@@ -75,10 +85,19 @@ final class MarkFixture {
         long orderId = exchange.sendOrder(buyer, contract, Side.BUY, effect, quantity, price);
         cluster.runFor(TestExchange.QUIESCENCE_DELAY);
         assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
-        if (isRolling) {
+        if (awaitsSpreads) {
             cluster.runFor(SPREAD_DELAY.minus(TestExchange.QUIESCENCE_DELAY));
+        }
+        if (isRolling) {
             designateLargestContract();
         }
+    }
+
+    /** Sends both orders of a trade at once, and runs the cluster for {@code delay}. */
+    void sendTrade(String contract, long quantity, String price, Duration delay) {
+        exchange.sendOrder("L", contract, Side.SELL, Effect.OPEN, quantity, price);
+        exchange.sendOrder("C", contract, Side.BUY, Effect.OPEN, quantity, price);
+        cluster.runFor(delay);
     }
 
     long getOpenInterest(int contract) {
@@ -139,7 +158,7 @@ final class MarkFixture {
 
     void healChannels() {
         cluster.healChannels();
-        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        cluster.runFor(awaitsSpreads ? SPREAD_DELAY : TestExchange.QUIESCENCE_DELAY);
     }
 
     /** Returns the marks by contract, and checks that both shards and the gateway agree on them. */

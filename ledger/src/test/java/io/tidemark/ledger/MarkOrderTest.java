@@ -17,7 +17,7 @@ class MarkOrderTest {
     void delayedProductMarkYieldsToALaterCommand() {
         isolateEngine(0);
         market.exchange.executeCommand(createProductMark("FRONT", "99"));
-        market.completeCommand(createMark("BACK", "80"));
+        market.exchange.executeCommand(createMark("BACK", "80"));
 
         market.healChannels();
 
@@ -39,11 +39,11 @@ class MarkOrderTest {
     void productMarkMovesTheResultOfADelayedMark() {
         isolateEngine(1);
         market.exchange.executeCommand(createMark("BACK", "90"));
-        market.completeCommand(createProductMark("FRONT", "110"));
+        market.exchange.executeCommand(createProductMark("FRONT", "110"));
 
         market.healChannels();
 
-        market.assertMarks("110", "110", "99");
+        market.assertMarks("110", "110", "100");
     }
 
     @Test

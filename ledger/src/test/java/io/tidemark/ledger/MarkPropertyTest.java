@@ -13,8 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A mark moves only with trades and operators' marks, in their order and direction. In each phase all contracts trade at one price, among
- * rolls, listings, changed limits and delayed engines. A mark may then only approach that price, and only a trade or an operator's mark may move it.
+ * A mark moves only with trades and operators' marks, in their order and direction. In each phase all contracts trade at one price or are
+ * marked at it, among listings, changed limits and delayed engines. A mark may then only approach that price, and only a trade or an
+ * operator's mark may move it. A phase does not mix the two, because a single mark states a spread, which a later move of the lead keeps.
  */
 class MarkPropertyTest {
     private static final int PHASE_COUNT = 4;
@@ -23,6 +24,7 @@ class MarkPropertyTest {
     private SplittableRandom random;
     private MarkFixture market;
     private long price;
+    private boolean isMarkedPhase;
 
     static LongStream listSeeds() {
         return LongStream.range(0, Long.getLong("tidemark.seedCount", 20));
@@ -33,16 +35,17 @@ class MarkPropertyTest {
     void marksOnlyApproachThePriceOfTradesAndOperatorsMarks(long seed) {
         random = new SplittableRandom(seed);
         long carriedLots = random.nextBoolean() ? 0 : 2_000;
-        market = new MarkFixture(carriedLots + random.nextInt(20), carriedLots + random.nextInt(20), 0);
+        market = MarkFixture.createSlow(carriedLots + random.nextInt(20), carriedLots + random.nextInt(20), 0);
         for (int phase = 0; phase < PHASE_COUNT; phase++) {
             price = random.nextLong(80, 121) * Prices.ONE;
+            isMarkedPhase = random.nextInt(4) == 0;
             for (int action = 0; action < ACTIONS_PER_PHASE; action++) {
                 List<Long> previousMarks = market.listMarks();
                 if (random.nextInt(3) == 0) {
                     changeTerms();
                     assertThat(market.listMarks().subList(0, previousMarks.size()))
                             .isEqualTo(previousMarks);
-                } else if (random.nextInt(4) == 0) {
+                } else if (!isMarkedPhase && random.nextInt(4) == 0) {
                     tradeWithDelayedEngine();
                     assertMarksApproachPrice(previousMarks);
                 } else {
@@ -68,7 +71,7 @@ class MarkPropertyTest {
         int index = market.exchange.getReferenceData().requireContract(contract.name());
         long quantity = random.nextInt(1, random.nextBoolean() ? 20 : 700);
         int account = market.exchange.getReferenceData().requireAccount("L");
-        if (random.nextInt(10) == 0) {
+        if (isMarkedPhase) {
             market.completeCommand(new Command.SetMark(contract.name(), price, /* allowOutsideLimits= */ true));
         } else if (random.nextBoolean()
                 && market.cluster.getLedger(0).getLots(account, index, /* longSide= */ false) >= quantity) {
@@ -83,7 +86,11 @@ class MarkPropertyTest {
         market.cluster.cutChannel(
                 market.cluster.layout.getEngineGroup(1 - engine), market.cluster.layout.getEngineGroup(engine));
         for (int trade = 0; trade < 3; trade++) {
-            executeTrade(drawContract(), "C", "L", Effect.OPEN, random.nextInt(1, random.nextBoolean() ? 20 : 3_000));
+            Contract contract = drawContract();
+            int quantity = random.nextInt(1, random.nextBoolean() ? 20 : 3_000);
+            if (contract.isWithinDailyLimits(price)) {
+                market.sendTrade(contract.name(), quantity, Prices.format(price), TestExchange.QUIESCENCE_DELAY);
+            }
         }
         market.healChannels();
     }
@@ -106,9 +113,9 @@ class MarkPropertyTest {
         }
     }
 
-    /** Brings every mark to the phase's price, by operators' marks or by twice the largest minimum volume. */
+    /** Brings every mark to the phase's price, by operators' marks or by trades. */
     private void endPhase() {
-        boolean isMarked = random.nextBoolean();
+        boolean isMarked = isMarkedPhase || random.nextBoolean();
         for (Contract contract : market.exchange.getReferenceData().getContracts()) {
             if (isMarked) {
                 market.completeCommand(new Command.SetMark(contract.name(), price, /* allowOutsideLimits= */ true));

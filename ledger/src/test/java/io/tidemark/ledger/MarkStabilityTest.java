@@ -16,9 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. */
+/**
+ * Changes of the lead, of the open interest, of the limits and of the listed contracts move no mark. Unless a test says otherwise, an
+ * operator designates the contract with the largest open interest after each trade. A basis is a spread to the lead.
+ */
 class MarkStabilityTest {
     private final MarkFixture market = MarkFixture.createRolling(5_010, 5_000, 0);
 
@@ -105,7 +107,7 @@ class MarkStabilityTest {
 
         market.openLots("NEXT", 2_000, "93");
 
-        market.assertMarks("93", "93", "93");
+        market.assertMarks("93", "93", "100");
     }
 
     @Test
@@ -160,7 +162,7 @@ class MarkStabilityTest {
 
         market.openLots("NEXT", 3_000, "118");
 
-        market.assertMarks("110", "118", "110");
+        market.assertMarks("110", "118", "100");
     }
 
     @Test
@@ -218,12 +220,15 @@ class MarkStabilityTest {
 
     @Test
     void tradeBeforeAMoveOfTheLeadMakesNoBasisOfItsReversal() {
+        market.isRolling = false;
         market.openLots("NEXT", 1, "100");
         market.openLots("FRONT", 1_000, "107");
         market.closeLots("NEXT", 1_000, "100");
 
         market.openLots("NEXT", 3_000, "100");
 
+        market.assertMarks("107", "100", "107");
+        market.openLots("FRONT", 500, "100");
         market.assertMarks("100", "100", "100");
     }
 
@@ -237,9 +242,9 @@ class MarkStabilityTest {
         assertThatIdleMonthFollowsSteps(3);
     }
 
-    /** The price rises six times by {@code step}, each time in the month that then takes the lead. */
+    /** The price rises six times by {@code step}, each time in the month that then has the larger open interest. Nobody rolls. */
     private static void assertThatIdleMonthFollowsSteps(int step) {
-        var evenMarket = MarkFixture.createRolling(7_000, 5_000, 0);
+        var evenMarket = MarkFixture.createSlow(7_000, 5_000, 0);
         int price = 100;
         for (int roll = 0; roll < 6; roll++) {
             String newLead = roll % 2 == 0 ? "NEXT" : "FRONT";
@@ -249,7 +254,7 @@ class MarkStabilityTest {
             evenMarket.openLots(newLead, 3_500, Integer.toString(price));
         }
 
-        assertThat(evenMarket.listMarks().get(2)).isBetween((price - 2 * step) * Prices.ONE, price * Prices.ONE);
+        assertThat(evenMarket.listMarks().get(2)).isEqualTo(price * Prices.ONE);
     }
 
     @Test
@@ -316,14 +321,14 @@ class MarkStabilityTest {
     }
 
     @Test
-    void monthThatIsMarkedAtALimitBeyondTheLeadsPriceKeepsItsDistance() {
+    void monthThatIsMarkedAtALimitKeepsTheStatedDistance() {
         rollAndRiseTo("115");
         market.completeCommand(createMark("NEXT", "115"));
         Stream.of("FRONT", "BACK").forEach(contract -> market.completeCommand(createMark(contract, "120")));
 
         market.openLots("NEXT", 1_000, "100");
 
-        market.assertMarks("108", "100", "108");
+        market.assertMarks("105", "100", "105");
     }
 
     private void rollAndRiseTo(String leadPrice) {
@@ -347,18 +352,24 @@ class MarkStabilityTest {
     }
 
     @Test
-    void markThatTheLeadHasReachedMakesNoBasisOfALaterFall() {
+    void tradesOfAMonthCorrectTheBasisThatItsMarkHasStated() {
+        market.isRolling = false;
         market.completeCommand(createMark("NEXT", "95"));
         market.openLots("FRONT", 1_000, "95");
         market.closeLots("NEXT", 1_000, "88");
 
         market.openLots("NEXT", 3_000, "88");
 
+        market.assertMarks("95", "88", "95");
+        market.openLots("FRONT", 500, "88");
+        // The mark has stated a basis of -5, which the trades at 88 do not contradict until they are repeated.
+        market.assertMarks("88", "83", "88");
+        market.openLots("NEXT", 20, "88");
         market.assertMarks("88", "88", "88");
     }
 
     @Test
-    void markThatAnticipatesAMoveOfALeadWithABasisCountsOnce() {
+    void markTowardThePriceOfTheLeadStatesANewDistance() {
         market.closeLots("NEXT", 500, "93");
         market.openLots("FRONT", 500, "100");
         market.openLots("NEXT", 2_000, "93");
@@ -366,7 +377,7 @@ class MarkStabilityTest {
 
         market.openLots("NEXT", 1_000, "86");
 
-        market.assertMarks("93", "86", "93");
+        market.assertMarks("93", "86", "86");
     }
 
     @Test
@@ -391,6 +402,7 @@ class MarkStabilityTest {
         sendTrade(closeMarket, "BACK", 2_000, "108");
 
         closeMarket.healChannels();
+        closeMarket.designateLargestContract();
 
         closeMarket.assertMarks("100", "100", "108");
     }
@@ -402,15 +414,16 @@ class MarkStabilityTest {
         Duration interval = Duration.ofMillis(4);
         closeMarket.openLots("FRONT", 500, "100");
         // A publication starts the interval.
-        sendTrade(closeMarket, "FRONT", 1, "100", interval);
-        sendTrade(closeMarket, "BACK", 1_000, "108", interval);
+        closeMarket.sendTrade("FRONT", 1, "100", interval);
+        closeMarket.sendTrade("BACK", 1_000, "108", interval);
         for (int lots = 0; lots < 20; lots += lotsPerTrade) {
-            sendTrade(closeMarket, "FRONT", lotsPerTrade, "100", Duration.ofMillis(1));
+            closeMarket.sendTrade("FRONT", lotsPerTrade, "100", Duration.ofMillis(1));
         }
         closeMarket.cluster.runFor(interval);
-        sendTrade(closeMarket, "BACK", 2_000, "108", interval);
+        closeMarket.sendTrade("BACK", 2_000, "108", interval);
 
         closeMarket.healChannels();
+        closeMarket.designateLargestContract();
 
         closeMarket.assertMarks("100", "100", "108");
     }
@@ -422,6 +435,7 @@ class MarkStabilityTest {
         market.openLots("NEXT", 600, "95");
         market.assertMarks("100", "95", "100");
 
+        market.completeCommand(new Command.SetLead("FRONT"));
         market.openLots("FRONT", 1_000, "80");
 
         market.assertMarks("80", "80", "80");
@@ -429,10 +443,10 @@ class MarkStabilityTest {
 
     @Test
     void fewLotsOnAnEngineThatMissedTheLeadsGrowthMoveOnlyTheirOwnMark() {
-        var thinMarket = MarkFixture.createRolling(1, 0, 0);
+        var thinMarket = MarkFixture.createSlow(1, 0, 0);
         thinMarket.delayFeedTo(1);
-        thinMarket.openLots("FRONT", 5_000, "100");
-        thinMarket.openLots("BACK", 20, "90");
+        sendTrade(thinMarket, "FRONT", 5_000, "100");
+        sendTrade(thinMarket, "BACK", 20, "90");
         assertThat(thinMarket.cluster.getLedger(0).getMark(0)).isEqualTo(Prices.parse("100"));
 
         thinMarket.healChannels();
@@ -452,7 +466,8 @@ class MarkStabilityTest {
         thinMarket.openLots("FRONT", 5_000, "100");
         thinMarket.closeLots("FRONT", 5_000, "100");
 
-        thinMarket.openLots("BACK", 20, "90");
+        thinMarket.openLots("BACK", 20, "100");
+        thinMarket.openLots("BACK", 40, "90");
 
         thinMarket.assertMarks("90", "90", "90");
     }
@@ -475,8 +490,8 @@ class MarkStabilityTest {
     }
 
     @Test
-    void idleMonthFollowsTheLeadAfterAProductMarkOnAnEngineWithAFalseLead() {
-        var thinMarket = MarkFixture.createRolling(1, 0, 0);
+    void productMarkDuringAPartitionMovesEveryMonth() {
+        var thinMarket = MarkFixture.createSlow(1, 0, 0);
         TestCluster cluster = thinMarket.cluster;
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
         cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
@@ -486,16 +501,16 @@ class MarkStabilityTest {
         cluster.runFor(Duration.ofMillis(50));
         sendTrade(thinMarket, "FRONT", 1, "100");
         thinMarket.healChannels();
-        thinMarket.assertMarks("100", "100", "90");
+        thinMarket.assertMarks("90", "90", "90");
 
         thinMarket.openLots("FRONT", 1_000, "95");
 
-        thinMarket.assertMarks("95", "95", "90");
+        thinMarket.assertMarks("95", "95", "95");
     }
 
     @Test
-    void idleMonthFollowsTheLeadIfASingleMarkFollowsAProductMarkWithAFalseLead() {
-        var thinMarket = MarkFixture.createRolling(1, 0, 0);
+    void singleMarkAfterAProductMarkDuringAPartitionLeavesNoDistance() {
+        var thinMarket = MarkFixture.createSlow(1, 0, 0);
         TestCluster cluster = thinMarket.cluster;
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
         cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
@@ -507,40 +522,33 @@ class MarkStabilityTest {
         thinMarket.exchange.sendCommand(createMark("BACK", "90"));
         cluster.runFor(Duration.ofMillis(50));
         thinMarket.healChannels();
-        thinMarket.assertMarks("100", "100", "90");
+        thinMarket.assertMarks("90", "90", "90");
 
         thinMarket.openLots("FRONT", 1_000, "95");
 
-        thinMarket.assertMarks("95", "95", "90");
+        thinMarket.assertMarks("95", "95", "95");
     }
 
     @Test
-    void tradedMonthKeepsItsPriceAfterAProductMarkWithAFalseLead() {
-        var thinMarket = MarkFixture.createRolling(1, 0, 0);
+    void tradedMonthKeepsItsPriceAfterAProductMarkDuringAPartition() {
+        var thinMarket = MarkFixture.createSlow(1, 0, 0);
         TestCluster cluster = thinMarket.cluster;
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getEngineGroup(1));
         cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
         sendTrade(thinMarket, "FRONT", 8_000, "100");
         sendTrade(thinMarket, "BACK", 100, "94");
         thinMarket.exchange.sendCommand(createProductMark("BACK", "94"));
-        // Delays of 650 to 1,050 ms reproduce B490. With 450 or 1,550 ms, BACK stays at 94.
         cluster.runFor(Duration.ofMillis(850));
         sendTrade(thinMarket, "BACK", 600, "94");
 
         thinMarket.healChannels();
 
-        thinMarket.assertMarks("100", "100", "94");
+        thinMarket.assertMarks("94", "94", "94");
     }
 
     /** Runs for less time than an engine needs to find another unresponsive. */
     private static void sendTrade(MarkFixture target, String contract, long quantity, String price) {
-        sendTrade(target, contract, quantity, price, Duration.ofMillis(120));
-    }
-
-    private static void sendTrade(MarkFixture target, String contract, long quantity, String price, Duration delay) {
-        target.exchange.sendOrder("L", contract, Side.SELL, Effect.OPEN, quantity, price);
-        target.exchange.sendOrder("C", contract, Side.BUY, Effect.OPEN, quantity, price);
-        target.cluster.runFor(delay);
+        target.sendTrade(contract, quantity, price, Duration.ofMillis(120));
     }
 
     @Test
@@ -550,30 +558,32 @@ class MarkStabilityTest {
 
         market.openLots("FRONT", 500, "98");
 
-        market.assertMarks("98", "98", "89.25");
+        market.assertMarks("98", "98", "88");
         market.openLots("FRONT", 500, "101");
-        market.assertMarks("101", "101", "91.25");
+        market.assertMarks("101", "101", "91");
     }
 
     @Test
-    void markOfOneMonthKeepsItsDistanceFromTheLeadAndCountsNoMoveTwice() {
+    void markOfOneMonthKeepsItsDistanceFromTheLead() {
         market.completeCommand(createMark("BACK", "90"));
 
         market.openLots("FRONT", 500, "102");
         market.assertMarks("102", "102", "92");
         market.openLots("FRONT", 500, "90");
-        market.assertMarks("90", "90", "90");
+        market.assertMarks("90", "90", "80");
     }
 
     @ParameterizedTest
-    @CsvSource({"FRONT,BACK", "BACK,FRONT", "FRONT,NEXT", "NEXT,FRONT"})
-    void marksOfTwoMonthsAtOnePriceLeaveNoDistanceInEitherOrder(String first, String second) {
+    @CsvSource({"FRONT,BACK,107,100", "BACK,FRONT,107,100", "FRONT,NEXT,100,107", "NEXT,FRONT,100,107"})
+    void marksOfTwoMonthsAtOnePriceLeaveNoDistanceInEitherOrder(
+            String first, String second, String expectedNext, String expectedBack) {
         market.completeCommand(createMark(first, "93"));
         market.completeCommand(createMark(second, "93"));
 
         market.openLots("FRONT", 500, "100");
 
-        market.assertMarks("100", "100", "100");
+        // The month without a mark has stayed at 100, and so 7 above the lead.
+        market.assertMarks("100", expectedNext, expectedBack);
     }
 
     @Test
@@ -592,7 +602,9 @@ class MarkStabilityTest {
     void productMarkLeavesNoDistanceInAContractWhoseEngineIsUnreachable() {
         var backMarket = MarkFixture.createRolling(0, 0, 5_000);
         backMarket.cluster.isolateGroup(backMarket.cluster.layout.getEngineGroup(0));
-        backMarket.completeCommand(createProductMark("BACK", "93"));
+        backMarket.exchange.executeCommand(createProductMark("BACK", "93"));
+        backMarket.healChannels();
+        backMarket.assertMarks("93", "93", "93");
 
         backMarket.openLots("BACK", 500, "100");
 
@@ -610,12 +622,15 @@ class MarkStabilityTest {
     }
 
     @Test
-    void oneLotOfThePreviousLeadAtAnOutdatedPriceIsNoBasis() {
+    void oneLotOfTheLeadAtAnOutdatedPriceIsNoBasis() {
+        market.isRolling = false;
         market.closeLots("NEXT", 500, "93");
         market.openLots("FRONT", 1, "100");
 
         market.openLots("NEXT", 1_000, "93");
 
+        market.assertMarks("100", "93", "100");
+        market.openLots("FRONT", 500, "93");
         market.assertMarks("93", "93", "93");
     }
 
@@ -663,13 +678,16 @@ class MarkStabilityTest {
     }
 
     @Test
-    void fallThatStartsInTheNextLeadIsNoBasis() {
+    void fallThatStartsInTheNextMonthCountsOnce() {
+        market.isRolling = false;
         market.openLots("FRONT", 10, "100");
         market.closeLots("NEXT", 500, "93");
         market.assertMarks("100", "93", "100");
 
         market.openLots("NEXT", 1_000, "93");
 
+        market.assertMarks("100", "93", "100");
+        market.openLots("FRONT", 500, "93");
         market.assertMarks("93", "93", "93");
     }
 
@@ -706,7 +724,7 @@ class MarkStabilityTest {
         market.assertMarks("70", "80", "80");
 
         market.openLots("FRONT", 250, "70");
-        market.assertMarks("70", "80", "75");
+        market.assertMarks("70", "80", "70");
     }
 
     @Test
@@ -729,7 +747,7 @@ class MarkStabilityTest {
 
         market.completeCommand(createListing("NEW", 1));
 
-        market.assertMarks("94", "94", "94", "94");
+        market.assertMarks("95", "95", "95", "95");
     }
 
     @Test
@@ -739,7 +757,7 @@ class MarkStabilityTest {
 
         market.completeCommand(createListing("NEW", 1));
 
-        market.assertMarks("93", "93", "100", "93");
+        market.assertMarks("93", "93", "93", "93");
     }
 
     @Test

@@ -22,6 +22,9 @@ final class ContractMark {
 
     boolean isExpired;
 
+    /** Whether it was listed since the last settlement. */
+    boolean isNew;
+
     /** The price before rounding and bounds. */
     long value;
 
@@ -59,6 +62,7 @@ final class ContractMark {
     void beginDay(Contract dayTerms, boolean hasExpired) {
         terms = dayTerms;
         isExpired = hasExpired;
+        isNew = false;
         prices.resetPrices(terms);
         value = prices.mark;
         unconfirmedSpread = 0;
@@ -147,14 +151,19 @@ final class ContractMark {
         setSpread(spreadBands.clampPrice(spread), leadValue);
     }
 
-    /** Adds the price that the evidence shows to the range. It also releases a mark that a bound has stopped before it was widened. */
+    /** Adds the price that the evidence shows to the range. */
     void observeEvidence(long floor, long ceiling) {
         long evidentPrice = clamp(prices.mark, floor, ceiling);
         if (evidentPrice != prices.mark) {
             extendRange(evidentPrice);
-            if (evidentPrice > prices.mark ? value > prices.mark : value < prices.mark) {
-                updateMark();
-            }
+            releaseMark();
+        }
+    }
+
+    /** Lets a mark that a bound has stopped use wider bounds. Only new evidence does that, not the change of the limits. */
+    void releaseMark() {
+        if (value != prices.mark) {
+            updateMark();
         }
     }
 
@@ -163,6 +172,7 @@ final class ContractMark {
         Snapshots.writeLongs(output, spread, provisionalSpread, unconfirmedSpread, scaleNumerator, scaleDenominator);
         Snapshots.writeLongs(output, leadLowSincePoll, leadHighSincePoll, leadLow, leadHigh);
         output.writeBoolean(isExpired);
+        output.writeBoolean(isNew);
         output.writeBoolean(isReportDue);
         output.writeBoolean(isReportOutdated);
         prices.writeSnapshot(output);
@@ -183,6 +193,7 @@ final class ContractMark {
         leadLow = input.readLong();
         leadHigh = input.readLong();
         isExpired = input.readBoolean();
+        isNew = input.readBoolean();
         isReportDue = input.readBoolean();
         isReportOutdated = input.readBoolean();
         prices.readSnapshot(input);

@@ -50,7 +50,7 @@ public final class MarkTable {
         marksByContract = Arrays.copyOf(marksByContract, data.getContractCount());
         marksByProduct = Arrays.copyOf(marksByProduct, data.getProductCount());
         for (int contract = knownCount; contract < reports.length; contract++) {
-            addContract(contract);
+            addContract(contract, /* isNew= */ knownCount > 0);
         }
         ownedProducts = Arrays.stream(marksByProduct).filter(Objects::nonNull).toArray(ProductMarks[]::new);
         ownedContracts =
@@ -183,7 +183,7 @@ public final class MarkTable {
         }
     }
 
-    private void addContract(int contract) {
+    private void addContract(int contract, boolean isNew) {
         Contract terms = referenceData.getContract(contract);
         reports[contract] = new ContractReport();
         if (!ownerFilter.test(referenceData.getOwnerEngine(terms.product()))) {
@@ -191,6 +191,7 @@ public final class MarkTable {
         }
         var mark = new ContractMark(contract, terms, reports[contract]);
         mark.beginDay(terms, referenceData.isExpired(contract));
+        mark.isNew = isNew;
         marksByContract[contract] = mark;
         ProductMarks product = marksByProduct[terms.product()];
         if (product == null) {

@@ -21,10 +21,9 @@ final class ProductMarks {
     /** The lead is idle after this many reports of other contracts' trades without a trade or a two-sided quote of its own. */
     private static final int IDLE_REPORT_COUNT = 100;
 
-    /** A contract without positions is a poor lead, whatever its size. */
     private static final Comparator<ContractMark> LEAD_ORDER = Comparator.<ContractMark, Boolean>comparing(
                     mark -> !mark.isExpired)
-            .thenComparing(mark -> mark.report.settledOpenInterest > 0)
+            .thenComparing(mark -> !mark.isNew)
             .thenComparingInt(mark -> mark.terms.weight())
             .thenComparingLong(mark -> mark.report.settledOpenInterest)
             .thenComparingInt(mark -> -mark.contract);
@@ -171,7 +170,7 @@ final class ProductMarks {
         long floor = mark.evidence.computeFloor(mark.terms);
         long ceiling = mark.evidence.computeCeiling(mark.terms);
         if (mark == lead) {
-            updateLead(floor, ceiling);
+            updateLead(floor, ceiling, hasTrades);
         } else if (isCounted) {
             mark.updateSpread(floor, ceiling, lead.value);
         }
@@ -186,13 +185,15 @@ final class ProductMarks {
         }
     }
 
-    private void updateLead(long floor, long ceiling) {
+    private void updateLead(long floor, long ceiling, boolean hasTrades) {
         long previousValue = lead.value;
         lead.setValue(lead.evidence.updateLeadPrice(previousValue, lead.terms));
         for (ContractMark mark : contracts) {
             if (isFollower(mark)) {
                 if (lead.value != previousValue) {
                     mark.followLead(previousValue, lead.value);
+                } else if (hasTrades) {
+                    mark.releaseMark();
                 }
                 mark.limitProvisionalSpread(
                         Math.min(0, add(floor, -lead.value)), Math.max(0, add(ceiling, -lead.value)));

@@ -210,11 +210,20 @@ class MarkTableTest {
         createProductWithMini(new long[] {10, 1_000_000, 20});
         assertThat(listLeads()).containsExactly(2);
 
-        createProductWithMini(new long[] {0, 1, 0});
-        assertThat(listLeads()).containsExactly(1);
-
-        table.updateReport(FRONT, -INFINITY, INFINITY, /* settledOpenInterest= */ 1);
+        table.updateReport(FRONT, -INFINITY, INFINITY, /* settledOpenInterest= */ 21);
         assertThat(listLeads()).containsExactly(FRONT);
+    }
+
+    @Test
+    void largerContractCanLeadOnlyFromTheDayAfterItsListing() {
+        data = data.toBuilder()
+                .addContract("JUMBO", "P", 0, "100", "0.5", "100", "80", "120", "1", 10)
+                .build();
+
+        table.setReferenceData(data);
+        assertThat(listLeads()).containsExactly(FRONT);
+        table.beginDay();
+        assertThat(listLeads()).containsExactly(2);
     }
 
     @Test

@@ -94,6 +94,7 @@ final class MarksSection {
         writeCopies(1, /* scale */ 2);
         writeCopies(0, /* values of the lead */ 4);
         output.writeBoolean(data.isExpired(contract));
+        output.writeBoolean(/* isNew */ false);
         output.writeBoolean(/* isReportDue */ true);
         output.writeBoolean(/* isReportOutdated */ false);
         long low = Math.min(mark, settlement);
