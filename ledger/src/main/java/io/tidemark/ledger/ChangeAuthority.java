@@ -131,7 +131,7 @@ final class ChangeAuthority {
             if (!rollout.areAllStagesStarted()) {
                 advanceInOrder(rollout, writerStageCounts, readerStageCounts);
             }
-            if (rollout.isComplete(shard.layout, leases)) {
+            if (rollout.plan.kind() != ChangePlan.Kind.PROBE && rollout.isComplete(shard.layout, leases)) {
                 changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
                 rollouts.remove();
                 // A lost gateway has the terms and the spreads in its channel, but cannot announce them.

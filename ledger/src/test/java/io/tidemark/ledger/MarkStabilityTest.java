@@ -455,9 +455,9 @@ class MarkStabilityTest {
         thinMarket.openLots("FRONT", 1_000, "99");
         thinMarket.assertMarks("99", "99", "90");
         thinMarket.openLots("FRONT", 1_000, "102");
-        thinMarket.assertMarks("102", "102", "92");
+        thinMarket.assertMarks("102", "102", "93");
         thinMarket.closeLots("FRONT", 7_000, "102");
-        thinMarket.assertMarks("102", "102", "92");
+        thinMarket.assertMarks("102", "102", "93");
     }
 
     @Test

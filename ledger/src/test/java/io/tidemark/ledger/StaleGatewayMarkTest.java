@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
@@ -25,17 +26,33 @@ class StaleGatewayMarkTest {
     private final int backEngine = cluster.layout.getEngineGroup(1);
 
     @Test
-    void shardRelaysTheTradesBetweenPartitionedEngines() {
+    void partitionOfTwoEnginesStopsOnlyTheContractsThatTheOwnerCannotPoll() {
         partitionGroups(leadEngine, backEngine);
         partitionGroups(cluster.layout.getShardGroup(0), backEngine);
         market.openLots("FRONT", 500, "80");
-        cluster.runFor(CORRECTION_CYCLE.minus(TestExchange.QUIESCENCE_DELAY));
-
         market.assertMarks("80", "80", "80");
+        cluster.runFor(CORRECTION_CYCLE);
 
         market.exchange.executeCommand(MarkFixture.createProductMark("FRONT", "90"));
-        cluster.runFor(CORRECTION_CYCLE.minus(TestExchange.QUIESCENCE_DELAY));
+
         market.assertMarks("90", "90", "90");
+        assertThat(buyBack()).isEqualTo("rejected engine_unavailable");
+        market.openLots("FRONT", 1, "90");
+    }
+
+    @Test
+    void productTradesAgainOnceAnOperatorHasReplacedItsStoppedLead() {
+        market.completeCommand(new Command.SetLead("BACK"));
+        cluster.isolateGroup(backEngine);
+        cluster.runFor(CORRECTION_CYCLE);
+        long orderId = market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 1, "90");
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        assertThat(market.exchange.getStatus(orderId)).isEqualTo("rejected engine_unavailable");
+
+        market.exchange.executeCommand(new Command.SetLead("FRONT"));
+
+        market.openLots("FRONT", 20, "95");
+        assertThat(cluster.getGateway(GATEWAY).getView().getMark(2)).isEqualTo(Prices.parse("95"));
     }
 
     @Test
@@ -83,7 +100,7 @@ class StaleGatewayMarkTest {
     }
 
     @Test
-    void returningEngineTakesOrdersWhileTheLeadsEngineIsStopped() {
+    void returningEngineTakesNoOrderWhileTheOwnerIsStopped() {
         cluster.isolateGroup(backEngine);
         market.openLots("FRONT", 1, "100");
         cluster.runFor(CORRECTION_CYCLE);
@@ -94,7 +111,7 @@ class StaleGatewayMarkTest {
         cluster.runFor(CORRECTION_CYCLE);
 
         assertThat(cluster.getGateway(GATEWAY).getView().getMark(2)).isEqualTo(Prices.parse("80"));
-        assertThat(buyBack()).isNotEqualTo("rejected engine_unavailable").startsWith("rejected");
+        assertThat(buyBack()).isEqualTo("rejected engine_unavailable");
     }
 
     @ParameterizedTest
@@ -127,14 +144,18 @@ class StaleGatewayMarkTest {
 
     @Test
     void ordersWaitForTheMarksAfterAnOutageOfTheGatewayWhileAnotherEngineIsStopped() {
-        cluster.isolateGroup(leadEngine);
+        cluster.isolateGroup(backEngine);
+        cluster.runFor(CORRECTION_CYCLE);
         cluster.pauseFor(CORRECTION_CYCLE);
 
-        assertThat(buyBack()).isEqualTo("accepted");
+        long orderId = market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 100, "100");
+        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+
+        assertThat(market.exchange.getStatus(orderId)).isEqualTo("accepted");
     }
 
     @Test
-    void engineGetsTheLastTradesOfAPeerThatHasStopped() {
+    void gatewayKeepsTheLastMarksOfAnOwnerThatHasStopped() {
         partitionGroups(leadEngine, backEngine);
         market.openLots("FRONT", 500, "80");
         cluster.isolateGroup(leadEngine);
@@ -178,7 +199,7 @@ class StaleGatewayMarkTest {
         cluster.runFor(CORRECTION_CYCLE);
         market.openLots("FRONT", 500, "100");
         cluster.runFor(Duration.ofMillis(skippedMs));
-        assertThat(market.exchange.getStatus(sendSmallOrder())).isEqualTo("accepted");
+        assertThat(market.exchange.getStatus(sendSmallOrder())).isEqualTo("rejected engine_unavailable");
         cluster.layout.listGroups(Role.LEDGER).forEach(shard -> partitionGroups(shard, backEngine));
         market.exchange.sendOrder("L", "FRONT", Side.SELL, Effect.OPEN, 500, "80");
         market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 500, "80");
@@ -192,7 +213,6 @@ class StaleGatewayMarkTest {
 
     @Test
     void engineThatOnlyHearsItsPeerAndTheShardsTakesNoOrderAtAMarkOfTwoSeconds() {
-        // The engine's marks are current while the shards relay the trades.
         cluster.cutChannel(backEngine, leadEngine);
         market.openLots("FRONT", 500, "100");
         cluster.runFor(CORRECTION_CYCLE);
@@ -206,20 +226,21 @@ class StaleGatewayMarkTest {
     }
 
     @Test
-    void shardRelaysTheTradesOfAStoppedEngineOnce() {
-        int tradeCount = 100;
-        for (int trade = 0; trade < tradeCount; trade++) {
-            market.openLots("FRONT", 1, "100");
+    void stoppedGroupIsSentNeitherPollsNorPriceSets() {
+        market.completeCommand(new Command.SetMarkVolume("P", 1));
+        cluster.isolateGroup(backEngine);
+        cluster.isolateGroup(cluster.layout.getShardGroup(1));
+        market.exchange.setMark("FRONT", "100");
+        cluster.runFor(CORRECTION_CYCLE);
+        List<Long> previousCounts = listCountsSentToStoppedGroups();
+
+        for (int price = 101; price < 106; price++) {
+            market.exchange.sendOrder("M", "FRONT", Side.BUY, Effect.OPEN, 1, Integer.toString(price));
+            cluster.runFor(Duration.ofSeconds(1));
         }
-        cluster.isolateGroup(leadEngine);
-        cluster.runFor(Duration.ofSeconds(5));
-        int shardGroup = cluster.layout.getShardGroup(0);
-        long previousCount = cluster.getSentCount(shardGroup, backEngine);
-        cluster.restoreSecondReplicas();
 
-        cluster.runFor(Duration.ofSeconds(5));
-
-        assertThat(cluster.getSentCount(shardGroup, backEngine) - previousCount).isLessThan(tradeCount);
+        assertThat(cluster.getGateway(GATEWAY).getView().getMark(0)).isEqualTo(Prices.parse("105"));
+        assertThat(listCountsSentToStoppedGroups()).isEqualTo(previousCounts);
     }
 
     @Test
@@ -227,21 +248,56 @@ class StaleGatewayMarkTest {
         cluster.layout.listGroups(Role.LEDGER).forEach(shard -> cluster.cutChannel(backEngine, shard));
 
         for (int order = 0; order < 40; order++) {
-            long orderId = market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 1, "100");
+            long orderId = market.exchange.sendOrder("C", "BACK", Side.BUY, Effect.OPEN, 1, "100");
             cluster.runFor(Duration.ofMillis(100));
             assertThat(market.exchange.getStatus(orderId)).isEqualTo("accepted");
         }
     }
 
-    @Test
-    void engineTakesOrdersThroughoutTheOutageOfItsPeer() {
+    /** The offset varies the phase of the polls and probes. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 90, 250, 410, 490})
+    void engineTakesOrdersThroughAShortOutageOfTheOwnerAndNoneAfterTwoSeconds(int offsetMs) {
+        cluster.runFor(CORRECTION_CYCLE.plusMillis(offsetMs));
         cluster.isolateGroup(leadEngine);
 
-        for (int order = 0; order < 40; order++) {
-            long orderId = market.exchange.sendOrder("M", "BACK", Side.BUY, Effect.OPEN, 1, "100");
-            cluster.runFor(Duration.ofMillis(100));
-            assertThat(market.exchange.getStatus(orderId)).isEqualTo("accepted");
+        for (int elapsedMs = 0; elapsedMs < 4_000; elapsedMs += 50) {
+            String status = market.exchange.getStatus(sendSmallOrder());
+            if (elapsedMs <= 1_300) {
+                assertThat(status).as("after %d ms", elapsedMs).isEqualTo("accepted");
+            } else if (elapsedMs >= 2_000) {
+                assertThat(status).as("after %d ms", elapsedMs).isEqualTo("rejected engine_unavailable");
+            }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 90, 250, 410, 490})
+    void outageOfTheLeadsEngineFor900MillisecondsRefusesNoOrderInAnotherMonth(int offsetMs) {
+        market.completeCommand(new Command.SetLead("BACK"));
+        cluster.runFor(CORRECTION_CYCLE.plusMillis(offsetMs));
+        cluster.isolateGroup(backEngine);
+
+        for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs += 10) {
+            if (elapsedMs == 900) {
+                cluster.healChannels();
+            }
+            long orderId = market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 1, "80");
+            cluster.runFor(Duration.ofMillis(10));
+            assertThat(market.exchange.getStatus(orderId))
+                    .as("after %d ms", elapsedMs)
+                    .isEqualTo("accepted");
+        }
+    }
+
+    @Test
+    void ownersPollsAgeByTheTimeThatItsChangeOfLeaderOmits() {
+        cluster.runFor(CORRECTION_CYCLE);
+        partitionGroups(leadEngine, backEngine);
+        cluster.changeLeader(leadEngine);
+        cluster.changeLeader(GATEWAY);
+
+        assertThat(buyBack()).isEqualTo("rejected engine_unavailable");
     }
 
     @Test
@@ -274,6 +330,12 @@ class StaleGatewayMarkTest {
             cluster.runFor(CORRECTION_CYCLE.dividedBy(termCount));
             cluster.transferLeadershipAndRestartTimeouts(GATEWAY);
         }
+    }
+
+    private List<Long> listCountsSentToStoppedGroups() {
+        return List.of(
+                cluster.getSentCount(leadEngine, backEngine),
+                cluster.getSentCount(leadEngine, cluster.layout.getShardGroup(1)));
     }
 
     private void cutChannelsFromBackEngine() {

@@ -44,15 +44,11 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class TestCluster {
     static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long UNRESPONSIVE_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(600);
-    private static final long LOSS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(800);
 
     private static final class Channel {
         final Queue<byte[]> messages = new ArrayDeque<>();
         boolean isCut;
         long sentCount;
-
-        /** Of a cut channel between two engines, when the target's leader next reports the loss of the source. */
-        long nextLossNs = Long.MAX_VALUE;
 
         long unacknowledgedSinceNs = Long.MAX_VALUE;
 
@@ -177,10 +173,6 @@ final class TestCluster {
 
     void cutChannel(int source, int target) {
         channels[source][target].isCut = source != target;
-        if (source != target && layout.getRole(source) == Role.ENGINE && layout.getRole(target) == Role.ENGINE) {
-            channels[source][target].nextLossNs =
-                    Math.min(channels[source][target].nextLossNs, nowNs + LOSS_TIMEOUT_NS);
-        }
     }
 
     void isolateGroup(int group) {
@@ -191,10 +183,7 @@ final class TestCluster {
     }
 
     void healChannels() {
-        Arrays.stream(channels).flatMap(Arrays::stream).forEach(channel -> {
-            channel.isCut = false;
-            channel.nextLossNs = Long.MAX_VALUE;
-        });
+        Arrays.stream(channels).flatMap(Arrays::stream).forEach(channel -> channel.isCut = false);
     }
 
     /** Advances the clock while no group runs. */
@@ -218,12 +207,7 @@ final class TestCluster {
                         .mapToLong(StateMachine::getNextDeadlineNs)
                         .min()
                         .orElseThrow();
-                long lossNs = Arrays.stream(channels)
-                        .flatMap(Arrays::stream)
-                        .mapToLong(channel -> channel.nextLossNs)
-                        .min()
-                        .orElseThrow();
-                nowNs = Math.max(nowNs, Math.min(endNs, Math.min(deadlineNs, lossNs)) - STEP_NS);
+                nowNs = Math.max(nowNs, Math.min(endNs, deadlineNs) - STEP_NS);
             }
         }
     }
@@ -271,15 +255,6 @@ final class TestCluster {
 
     private List<Consumer<StateMachine>> takeInput(int target) {
         List<Consumer<StateMachine>> input = new ArrayList<>();
-        for (int source = 0; source < groups.size(); source++) {
-            if (channels[source][target].nextLossNs <= nowNs) {
-                channels[source][target].nextLossNs = nowNs + LOSS_TIMEOUT_NS;
-                byte[] command = ((Engine) groups.get(target)).encodeLossCommand(source);
-                if (command != null) {
-                    input.add(machine -> machine.onCommand(new UnsafeBuffer(command), 0, command.length));
-                }
-            }
-        }
         IntStream.range(0, groups.size())
                 .filter(source -> !channels[source][target].isCut)
                 .forEach(source -> {
@@ -345,16 +320,6 @@ final class TestCluster {
         @Override
         public boolean isResponsive(int group) {
             return channels[source][group].isResponsive(nowNs);
-        }
-
-        @Override
-        public long getSentPosition(int group) {
-            return channels[source][group].sentCount;
-        }
-
-        @Override
-        public long getAcknowledgedPosition(int group) {
-            return getSentPosition(group) - channels[source][group].messages.size();
         }
 
         @Override
