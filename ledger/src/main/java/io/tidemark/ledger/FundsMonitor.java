@@ -32,7 +32,7 @@ final class FundsMonitor {
 
     private final BitSet membersInMarginCall = new BitSet();
 
-    /** By member, the time of its last fill before a margin call, which the polls behind its marks must follow. */
+    /** By member, the time of its last losing fill before a margin call, which the polls behind its marks must follow. */
     private final Map<Integer, Long> unpolledMarginCalls = new TreeMap<>();
 
     /** By member, the version of the marks at which a margin call must be confirmed once those polls have arrived. */
@@ -251,7 +251,7 @@ final class FundsMonitor {
 
     /** A fill looks like a loss at marks that are older than it, so a margin call starts only at marks whose polls followed the fill. */
     private boolean confirmMarginCall(LedgerMember member) {
-        long fillTimeNs = unpolledMarginCalls.computeIfAbsent(member.index, index -> member.lastFillTimeNs);
+        long fillTimeNs = unpolledMarginCalls.computeIfAbsent(member.index, index -> member.lastLosingFillTimeNs);
         return (unconfirmedMarginCalls.containsKey(member.index) || requireCurrentMarks(member, fillTimeNs))
                 && corrector.requireVersion(
                         member, unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion()));

@@ -38,7 +38,8 @@ final class LedgerMember {
     /** The version of the marks that the figures must have before a claim is denied. */
     long denialVersion;
 
-    long lastFillTimeNs;
+    /** The arrival of the last fill at a worse price than the mark. */
+    long lastLosingFillTimeNs;
 
     // Of the current trading day.
     long openingCash;
@@ -95,7 +96,7 @@ final class LedgerMember {
         output.writeLong(fillCount);
         output.writeLong(withdrawalHold);
         output.writeLong(denialVersion);
-        output.writeLong(lastFillTimeNs);
+        output.writeLong(lastLosingFillTimeNs);
         unconfirmedFills.writeSnapshot(output);
     }
 
@@ -112,7 +113,7 @@ final class LedgerMember {
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
         denialVersion = input.readLong();
-        lastFillTimeNs = input.readLong();
+        lastLosingFillTimeNs = input.readLong();
         unconfirmedFills.readSnapshot(input);
     }
 }

@@ -153,7 +153,9 @@ final class Members {
         long gainPerLongLot = member.valuation.getLotValue(contract) - lotValue;
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
         member.unconfirmedFills.addFill(contract, isLong ? lots : -lots, lotValue, marks);
-        member.lastFillTimeNs = shard.getNowNs();
+        if (Long.signum(gainPerLongLot) == -Long.signum(isLong ? lots : -lots)) {
+            member.lastLosingFillTimeNs = shard.getNowNs();
+        }
         member.fillCount++;
     }
 

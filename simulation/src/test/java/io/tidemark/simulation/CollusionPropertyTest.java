@@ -93,10 +93,11 @@ class CollusionPropertyTest {
         return account % MEMBER_COUNT;
     }
 
-    /** One member buys from another at the upper limit and sells back at the lower. Two others move the mark there first. */
+    /** One member buys from another at the upper limit and sells back at the lower. The contract is the lead, whose mark two others move there first. */
     private void executeRoundTrip() {
         int payer = random.nextInt(MEMBER_COUNT, ACCOUNT_COUNT - 3);
         int contract = random.nextInt(CONTRACT_COUNT);
+        executeRequest(new SimulatedRequest.OperatorCommand("lead-" + ++lastId, new Command.SetLead("C" + contract)));
         long lots = random.nextInt(100, 200);
         for (Side side : List.of(Side.BUY, Side.SELL)) {
             int price = settlementPrice + (side == Side.BUY ? LIMIT_DISTANCE : -LIMIT_DISTANCE);

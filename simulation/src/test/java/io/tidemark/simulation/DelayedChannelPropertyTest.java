@@ -1,5 +1,8 @@
 package io.tidemark.simulation;
 
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.margin.Bounds;
+import io.tidemark.margin.Product;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedEvent;
@@ -116,6 +119,7 @@ class DelayedChannelPropertyTest {
         applyOutcomes();
         assertThat(exchange.getFrozenFunds(0)).isZero();
         if (cash > computeRequirement()) {
+            confirmMarks();
             var withdrawal =
                     new SimulatedRequest.Transfer(TransferType.WITHDRAW, 0, ++lastId, cash - computeRequirement());
             assertThat(exchange.executeRequest(withdrawal)).as("last cent").isEqualTo(Reason.NONE);
@@ -170,12 +174,21 @@ class DelayedChannelPropertyTest {
     private void fillWithoutSpareFunds(SimulatedRequest.NewOrder order, long quantity) {
         long spareCents = cash - computeRequirement() - exchange.getFrozenFunds(0);
         if (spareCents > 0) {
+            confirmMarks();
             sendWithdrawal(spareCents);
             exchange.waitUntilQuiescent();
         }
         sendCounterOrder(order, quantity);
         exchange.waitUntilQuiescent();
         applyOutcomes();
+    }
+
+    /** A withdrawal would otherwise value the positions at the prices of the member's far closes. */
+    private void confirmMarks() {
+        if (hasLosses) {
+            exchange.executeRequest(new SimulatedRequest.OperatorCommand("confirm-" + ++lastId, new Command.ConfirmMarks(null)));
+            exchange.waitUntilQuiescent();
+        }
     }
 
     private void sendWithdrawal(long cents) {
@@ -296,7 +309,8 @@ class DelayedChannelPropertyTest {
         ReferenceDataBuilder builder = ReferenceData.builder();
         for (int product = 0; product < PRODUCT_COUNT; product++) {
             String name = "P" + product;
-            builder.addProduct(name, "0.1", "10", 10_000_000, 10_000_000);
+            // No order or trade has this many lots, so the marks stay constant.
+            builder.addProduct(new Product(name, 1_000, CALENDAR_CHARGE, 10_000_000, 10_000_000, Bounds.MAX_ORDER_QUANTITY, Product.NO_LEAD, Bounds.MAX_MARK_VOLUME));
             for (int month = 0; month < monthCount; month++) {
                 builder.addContract(name + "M" + month, name, month % 2, "10", "1", "100", "80", "120", "0", 1);
             }

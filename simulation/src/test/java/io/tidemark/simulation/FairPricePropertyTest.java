@@ -40,10 +40,10 @@ class FairPricePropertyTest {
     private static final int LIMIT_DISTANCE = 30;
     private static final Duration MARK_DELAY = Duration.ofMillis(250);
 
-    /** Contracts 0 and 1 are the colluders', on two engines. The market trades a third month of the same product. */
+    /** Contracts 0 and 1 are the colluders', on two engines. The market trades a third month of the same product, which is the lead. */
     private static final int MARKET_CONTRACT = 2;
 
-    /** The largest minimum volume, which sets the mark at any open interest. */
+    /** Enough lots to set the mark. */
     private static final int LEAD_VOLUME_LOTS = 500;
 
     private final long[] cash = new long[COLLUDER_COUNT];
@@ -68,6 +68,7 @@ class FairPricePropertyTest {
         exchange = new SimulatedExchange(createExchange(), SimulationConfig.withSeed(seed));
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.start();
+        executeRequest(new SimulatedRequest.OperatorCommand("lead", new Command.SetLead("C" + MARKET_CONTRACT)));
         Arrays.fill(cash, OPENING_EQUITY);
 
         // Only a real price move may take a member's equity below zero.

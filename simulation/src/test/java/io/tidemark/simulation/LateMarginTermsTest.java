@@ -1,5 +1,6 @@
 package io.tidemark.simulation;
 
+import io.tidemark.margin.Product;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.margin.CarriedPositions;
@@ -198,7 +199,8 @@ class LateMarginTermsTest {
     /** The other accounts belong to member 0, and hold every contract. */
     private static Exchange createExchange(int otherAccountCount, int memberIndex) {
         int contractCount = 10;
-        ReferenceDataBuilder builder = ReferenceData.builder().addProduct("P", "0.1", "0", 1_000_000, 1_000_000);
+        // The resting close has too few lots to move the mark.
+        ReferenceDataBuilder builder = ReferenceData.builder().addProduct(new Product("P", 1_000, 0, 1_000_000, 1_000_000, 1_000_000, Product.NO_LEAD, 500));
         for (int contract = 0; contract < contractCount; contract++) {
             builder.addContract("X" + contract, "P", contract % 2, "10", "0.01", "100", "50", "150", "0", 1);
         }

@@ -71,7 +71,7 @@ final class MarkSections {
             member.profit.writeSnapshot(output);
             member.requirement.writeSnapshot(output);
             Snapshots.writeLongs(output, member.openingCash, member.deposits, member.withdrawals, member.fillCount);
-            Snapshots.writeLongs(output, member.withdrawalHold, member.denialVersion, /* lastFillTimeNs */ 0);
+            Snapshots.writeLongs(output, member.withdrawalHold, member.denialVersion, /* lastLosingFillTimeNs */ 0);
             output.writeLong(members.computeUnconfirmedProfit(member));
             output.writeInt(/* contracts with unconfirmed fills */ 0);
         }
