@@ -422,8 +422,10 @@
     </group>
   </sbe:message>
 
-  <!-- Gateway or shard to engine, with at most one unanswered. A shard's response waits for polls that follow the probe. -->
-  <sbe:message name="PriceProbe" id="501" sinceVersion="5"/>
+  <!-- Gateway or shard to engine, with at most one unanswered. -->
+  <sbe:message name="PriceProbe" id="501" sinceVersion="5">
+    <field name="requiresPolls" id="1" type="Flag" description="The engine polls early, and responds when those polls are answered"/>
+  </sbe:message>
 
   <!-- The response to a PriceProbe, behind the price sets that contain the reports of these polls. -->
   <sbe:message name="PollAges" id="502" sinceVersion="5">

@@ -47,6 +47,7 @@ final class EngineMarks {
     private final PendingProbes probes;
     private final PreviousMarks previousMarks = new PreviousMarks();
     private final EarlyMessages earlyMessages = new EarlyMessages();
+    private final PriceProbeDecoder probeDecoder = new PriceProbeDecoder();
     private ReferenceData referenceData;
     private int closedDay;
 
@@ -110,7 +111,11 @@ final class EngineMarks {
     /** Applies the message and returns true if it concerns marks. */
     boolean tryApplyMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case PriceProbeDecoder.TEMPLATE_ID -> probes.addProbe(sourceGroup, nowNs);
+            case PriceProbeDecoder.TEMPLATE_ID ->
+                probes.addProbe(
+                        sourceGroup,
+                        Messages.wrapDecoder(probeDecoder, buffer, offset).requiresPolls() == Flag.TRUE,
+                        nowNs);
             case PollDecoder.TEMPLATE_ID -> reporter.respondToPoll(sourceGroup, closedDay);
             case ContractReportDecoder.TEMPLATE_ID -> poller.onReport(buffer, offset, referenceData.getContractCount());
             case PollResponseDecoder.TEMPLATE_ID -> {
@@ -195,14 +200,14 @@ final class EngineMarks {
     }
 
     void endEntry() {
-        hasChanges |= poller.pollIfDue(nowNs);
+        hasChanges |= poller.pollIfDue(nowNs, probes.isPollRequested());
         publishChanges();
         publisher.resumeResponsiveGroups(closedDay);
         probes.sendResponses(nowNs, closedDay);
     }
 
     long getNextDeadlineNs() {
-        return Math.min(poller.getNextDeadlineNs(), probes.getNextDeadlineNs());
+        return Math.min(poller.getNextDeadlineNs(probes.isPollRequested()), probes.getNextDeadlineNs());
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

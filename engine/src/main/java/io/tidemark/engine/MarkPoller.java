@@ -17,11 +17,15 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Polls the engines of the products that this engine owns, itself included, and applies their reports. */
 final class MarkPoller {
+    /** Limits the rate of price sets while shards keep requesting polls. */
+    private static final long EARLY_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(25);
+
     private static final long NO_POLL = Long.MIN_VALUE;
 
     private final int engine;
@@ -41,7 +45,11 @@ final class MarkPoller {
     private final long[] answeredPollTimesNs;
     private final long[] eventCounts;
 
+    /** The engines that were still answering a poll when the last periodic one was due. */
+    private final BitSet overdueEngines = new BitSet();
+
     private long nextPollNs;
+    private long nextEarlyPollNs;
     private long polledSequenceBound;
     private boolean hasHadLeader;
 
@@ -117,30 +125,41 @@ final class MarkPoller {
         eventCounts[source] = response.eventCount();
     }
 
-    /** Returns whether it has polled. */
-    boolean pollIfDue(long nowNs) {
-        if (nowNs < nextPollNs) {
+    /** Returns whether it has polled. With {@code isRequested} it may do so ahead of the periodic poll. */
+    boolean pollIfDue(long nowNs, boolean isRequested) {
+        boolean isPeriodic = nowNs >= nextPollNs;
+        if (!isPeriodic && !(isRequested && nowNs >= nextEarlyPollNs)) {
             return false;
         }
-        nextPollNs = nowNs + POLL_INTERVAL_NS;
-        table.beginPoll(engine);
+        if (isPeriodic) {
+            nextPollNs = nowNs + POLL_INTERVAL_NS;
+            polledSequenceBound = reporter.getOrderSequenceBound();
+        }
+        nextEarlyPollNs = nowNs + EARLY_POLL_INTERVAL_NS;
+        table.beginPoll(engine, isPeriodic);
         reporter.reportContracts(engine);
         table.applyReports(engine, /* isCurrentDay= */ true);
         answeredPollTimesNs[engine] = nowNs;
         eventCounts[engine] = reporter.getEventCount();
-        polledSequenceBound = reporter.getOrderSequenceBound();
         for (int other : polledEngines) {
             if (other != engine && !isPolling(other)) {
-                table.beginPoll(other);
+                // An unanswered early poll may have taken the turn of a periodic one.
+                table.beginPoll(other, isPeriodic || overdueEngines.get(other));
+                overdueEngines.clear(other);
                 sentPollTimesNs[other] = nowNs;
                 writer.send(layout.getEngineGroup(other), writer.begin(pollEncoder));
+            } else if (other != engine && isPeriodic) {
+                overdueEngines.set(other);
             }
         }
         return true;
     }
 
     /** An engine without news, whose products are on no other engine, needs no entry for a poll. */
-    long getNextDeadlineNs() {
+    long getNextDeadlineNs(boolean isRequested) {
+        if (isRequested) {
+            return Math.min(nextPollNs, nextEarlyPollNs);
+        }
         boolean isIdle = polledEngines.length == 1
                 && !hasUnpolledEvents()
                 && polledSequenceBound == reporter.getOrderSequenceBound()
@@ -149,8 +168,9 @@ final class MarkPoller {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        Snapshots.writeLongs(output, nextPollNs, polledSequenceBound);
+        Snapshots.writeLongs(output, nextPollNs, nextEarlyPollNs, polledSequenceBound);
         output.writeBoolean(hasHadLeader);
+        Snapshots.writeBits(output, overdueEngines);
         Snapshots.writeLongs(output, sentPollTimesNs);
         Snapshots.writeLongs(output, answeredPollTimesNs);
         Snapshots.writeLongs(output, eventCounts);
@@ -158,8 +178,10 @@ final class MarkPoller {
 
     void readSnapshot(DataInput input) throws IOException {
         nextPollNs = input.readLong();
+        nextEarlyPollNs = input.readLong();
         polledSequenceBound = input.readLong();
         hasHadLeader = input.readBoolean();
+        Snapshots.readBits(input, overdueEngines);
         Snapshots.readLongs(input, sentPollTimesNs);
         Snapshots.readLongs(input, answeredPollTimesNs);
         Snapshots.readLongs(input, eventCounts);

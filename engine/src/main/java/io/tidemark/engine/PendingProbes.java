@@ -3,7 +3,6 @@ package io.tidemark.engine;
 import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
-import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.PollAgesEncoder;
 import io.tidemark.replication.Outbox;
@@ -15,8 +14,8 @@ import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Responds to each {@code PriceProbe} with the ages of the polls. A shard's response waits for polls that follow the probe, because
- * withdrawals need them. A gateway's waits only for polls that are overdue, as after a restart.
+ * Responds to each {@code PriceProbe} with the ages of the polls. The response waits for polls that follow the probe if it requires them, and
+ * otherwise only for overdue ones, as after a restart.
  */
 final class PendingProbes {
     /** Two polls and a round trip. A silent engine delays the prices of the others no longer. */
@@ -29,6 +28,9 @@ final class PendingProbes {
     private final MessageWriter writer;
     private final PollAgesEncoder encoder = new PollAgesEncoder();
     private final BitSet probingGroups = new BitSet();
+
+    /** Those of them that require polls. */
+    private final BitSet requestingGroups = new BitSet();
 
     /** By group. */
     private final long[] arrivalTimesNs;
@@ -43,7 +45,8 @@ final class PendingProbes {
         arrivalTimesNs = new long[layout.getGroupCount()];
     }
 
-    void addProbe(int group, long nowNs) {
+    void addProbe(int group, boolean requiresPolls, long nowNs) {
+        requestingGroups.set(group, requiresPolls);
         probingGroups.set(group);
         arrivalTimesNs[group] = nowNs;
     }
@@ -52,13 +55,26 @@ final class PendingProbes {
     void sendResponses(long nowNs, int closedDay) {
         for (int group = probingGroups.nextSetBit(0); group >= 0; group = probingGroups.nextSetBit(group + 1)) {
             long arrivalNs = arrivalTimesNs[group];
-            boolean isShard = layout.getRole(group) == Role.LEDGER;
-            if (nowNs - arrivalNs >= TIMEOUT_NS || !isPollAwaited(isShard, arrivalNs, nowNs)) {
+            if (nowNs - arrivalNs >= TIMEOUT_NS || !isPollAwaited(group, nowNs)) {
                 probingGroups.clear(group);
+                requestingGroups.clear(group);
                 publisher.resumeGroup(group, closedDay);
                 sendAges(group, arrivalNs, nowNs);
             }
         }
+    }
+
+    /** Returns whether a probe requires a poll that can be sent now. */
+    boolean isPollRequested() {
+        for (int group = requestingGroups.nextSetBit(0); group >= 0; group = requestingGroups.nextSetBit(group + 1)) {
+            for (int engine : poller.getPolledEngines()) {
+                if (poller.getPollTimeNs(engine, arrivalTimesNs[group]) < arrivalTimesNs[group]
+                        && !poller.isPolling(engine)) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     long getNextDeadlineNs() {
@@ -71,19 +87,21 @@ final class PendingProbes {
 
     void writeSnapshot(DataOutput output) throws IOException {
         Snapshots.writeBits(output, probingGroups);
+        Snapshots.writeBits(output, requestingGroups);
         Snapshots.writeLongs(output, arrivalTimesNs);
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readBits(input, probingGroups);
+        Snapshots.readBits(input, requestingGroups);
         Snapshots.readLongs(input, arrivalTimesNs);
     }
 
-    /** A shard also waits for an unresponsive engine, because it would otherwise repeat its probe without a pause. */
-    private boolean isPollAwaited(boolean isShard, long arrivalNs, long nowNs) {
+    /** A request also waits for an unresponsive engine, because it would otherwise be repeated without a pause. */
+    private boolean isPollAwaited(int group, long nowNs) {
         for (int engine : poller.getPolledEngines()) {
-            long ageNs = arrivalNs - poller.getPollTimeNs(engine, nowNs);
-            if (isShard
+            long ageNs = arrivalTimesNs[group] - poller.getPollTimeNs(engine, nowNs);
+            if (requestingGroups.get(group)
                     ? ageNs > 0
                     : ageNs > PriceProbes.MAX_AGE_NS / 2 && outbox.isResponsive(layout.getEngineGroup(engine))) {
                 return true;

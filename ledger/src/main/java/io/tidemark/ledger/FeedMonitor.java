@@ -63,8 +63,9 @@ final class FeedMonitor {
     /** Like {@link #requireFills} for the contract's engine, and also requires a price set whose polls followed {@code timeNs}. */
     boolean requireContract(int contract, long timeNs) {
         ReferenceData data = shard.getReferenceData();
-        boolean hasFills = requireFills(data.getContract(contract).engine(), timeNs);
-        return (data.isExpired(contract) || probes.requirePolls(contract, timeNs)) && hasFills;
+        // The polls come first, because their probe also shows the owner's fills.
+        boolean hasPrices = data.isExpired(contract) || probes.requirePolls(contract, timeNs);
+        return requireFills(data.getContract(contract).engine(), timeNs) && hasPrices;
     }
 
     boolean hasStaleFeed() {

@@ -644,7 +644,7 @@ class ArchiveTest {
                 opening,
                 exchange.getLayout(),
                 exchange.getConfig().policy(),
-                node -> Optional.of(exchange.getCluster().getNodes().get(node).getDisk()),
+                node -> Optional.of(exchange.getCluster().getNodes().get(node).openLogView()),
                 null);
     }
 }

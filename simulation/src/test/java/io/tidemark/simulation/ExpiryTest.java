@@ -144,12 +144,12 @@ class ExpiryTest extends ScriptedTest {
                 createSell(COUNTERPARTY, 10, "100"),
                 createExpiry("100"));
         assertSucceeds(
-                createOrder(0, 1, Side.BUY, Effect.OPEN, 5, "96"),
-                createOrder(COUNTERPARTY, 1, Side.SELL, Effect.OPEN, 5, "96"));
+                createOrder(FIRST_GROUP_ACCOUNT + 1, 1, Side.BUY, Effect.OPEN, 20, "96"),
+                createOrder(COUNTERPARTY, 1, Side.SELL, Effect.OPEN, 20, "96"));
         runForMs(300);
 
-        // The lead's mark is an average over 20 lots. That of another month would be a median, and still 100.
-        assertThat(exchange.getLedger(0).getMark(1)).isEqualTo(Prices.parse("99"));
+        // The mark of a month that is not the lead would follow only after 1 s.
+        assertThat(exchange.getLedger(0).getMark(1)).isEqualTo(Prices.parse("96"));
     }
 
     private SimulatedRequest createBackMonthBuy(int account, long quantity) {

@@ -141,7 +141,7 @@ class IncompleteHistoryTest extends ScriptedTest {
                 exchange.getConfig().policy());
         LogAudit.run(
                 logs,
-                node -> Optional.of(exchange.getCluster().getNodes().get(node).getDisk()));
+                node -> Optional.of(exchange.getCluster().getNodes().get(node).openLogView()));
     }
 
     private void checkUnansweredDeposit(long transferId) {

@@ -47,18 +47,20 @@ class ListingTest extends ScriptedTest {
 
     @Test
     void newMonthFollowsTodaysTradesOfTheLeadAndNotYesterdays() {
+        assertSucceeds(createCommand(new Command.SetMarkVolume("P", 10)));
         tradeFrontMonth(10, "120");
         assertSucceeds(createCommand(Command.Settle.createAtMarks()), createListing(createContract("C2", "P", 1)));
-        tradeFrontMonth(10, "99");
+        tradeFrontMonth(10, "108");
 
-        // Half of the lead's minimum volume has traded 10% lower.
-        assertListedMark("190");
+        // The lead has traded 10% lower.
+        assertListedMark("180");
     }
 
     @Test
-    void engineThatJoinsAProductLearnsItsEarlierTrades() {
+    void contractOnAnotherEngineStartsAtThePriceOfEarlierTrades() {
         assertSucceeds(
                 createProductListing(),
+                createCommand(new Command.SetMarkVolume("Q", 5)),
                 createListedOrder(COUNTERPARTY, Side.BUY, 5, "180"),
                 createListedOrder(FIRST_GROUP_ACCOUNT + 1, Side.SELL, 5, "180"));
         runForMs(300);
@@ -68,7 +70,7 @@ class ListingTest extends ScriptedTest {
 
         assertThat(exchange.getGateway(1).getView().getMark(LISTED + 1))
                 .isEqualTo(exchange.getLedger(1).getMark(LISTED + 1))
-                .isEqualTo(Prices.parse("195"));
+                .isEqualTo(Prices.parse("180"));
     }
 
     @Test
@@ -97,10 +99,10 @@ class ListingTest extends ScriptedTest {
         exchange.sendRequest(createListing(createContract("Q2", "Q", 0)));
         runForMs(50);
 
-        // Engine 0 anchors Q1 before it has a contract of that product.
+        // The owner defers the mark until it knows Q2.
         Call mark = exchange.sendRequest(createCommand(new Command.SetProductMark("Q2", Prices.parse("210"))));
 
-        assertListedMark("210");
+        assertListedMark("200");
         assertThat(mark.isAnswered()).isFalse();
         healFaults();
         assertThat(mark.getReason()).isEqualTo(Reason.NONE);

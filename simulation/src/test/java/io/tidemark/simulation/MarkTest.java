@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** C0 and C1 are one product on two engines. Its minimum volume is 20 lots. */
+/** C0 and C1 are one product on two engines. C0 is its lead, and its mark volume is 20 lots. */
 class MarkTest extends ScriptedTest {
     private static final int THIRD_MEMBER_ACCOUNT = FIRST_GROUP_ACCOUNT + 1;
 
@@ -33,16 +33,16 @@ class MarkTest extends ScriptedTest {
     }
 
     @Test
-    void oneLotMovesAnIdleProductByItsShareOfTheMinimumVolume() {
-        executeMarketTrade(0, Side.BUY, 1, "90");
+    void lessThanTheMarkVolumeMovesNoMark() {
+        executeMarketTrade(0, Side.BUY, 19, "90");
 
-        assertMarks("99.5", "99.5");
+        assertMarks("100", "100");
     }
 
     @Test
-    void minimumVolumeInSingleLotsMovesTheMarksAllTheWay() {
+    void markVolumeInSingleLotsMovesTheMarksAllTheWay() {
         for (int lot = 0; lot < 20; lot++) {
-            executeMarketTrade(1, Side.BUY, 1, "93");
+            executeMarketTrade(0, Side.BUY, 1, "93");
         }
 
         assertMarks("93", "93");
@@ -58,11 +58,14 @@ class MarkTest extends ScriptedTest {
         executeMarketTrade(0, Side.BUY, 20, "93");
 
         assertMarks("93", "93");
-        assertWithdrawable("1000");
+        assertThat(exchange.getAvailableFunds(MEMBER)).isEqualTo(Money.parse("1000"));
+        // A withdrawal values the long leg at 93 and the short leg at 100.
+        assertWithdrawable("720");
     }
 
     @Test
-    void fallOnTheMinimumVolumeBindsWithin250Milliseconds() {
+    void fallOfALeadOnAnotherEngineBindsWithin250Milliseconds() {
+        assertSucceeds(createCommand(new Command.SetLead("C1")));
         buyLots(9);
 
         executeMarketTrade(1, Side.BUY, 20, "93");
@@ -111,10 +114,11 @@ class MarkTest extends ScriptedTest {
         assertMarks("90", "100");
 
         executeMarketTrade(0, Side.BUY, 1, "100");
-        assertMarks("90.5", "100");
+        assertMarks("90", "100");
 
         executeMarketTrade(0, Side.SELL, 19, "100");
-        assertMarks("100", "100");
+        // The mark has stated that C1 is 10 above the lead.
+        assertMarks("100", "110");
     }
 
     @Test
@@ -154,7 +158,43 @@ class MarkTest extends ScriptedTest {
 
         executeMarketTrade(0, Side.SELL, 2, "110");
 
-        assertMarks("101", "101");
+        assertMarks("100", "100");
+    }
+
+    @Test
+    void orderMovesTheLeadOnlyIfItRestsForHalfASecond() {
+        SimulatedRequest.NewOrder shortBid = createBuy(COUNTERPARTY, 20, "107");
+        assertSucceeds(shortBid);
+        runForMs(300);
+        assertSucceeds(createCancel(shortBid), createBuy(COUNTERPARTY, 19, "106"));
+        runForMs(1_000);
+        assertMarks("100", "100");
+
+        assertSucceeds(createBuy(THIRD_MEMBER_ACCOUNT, 1, "105"));
+        runForMs(600);
+
+        assertMarks("105", "105");
+    }
+
+    @Test
+    void ordersBeforeAnOperatorsMarkAndOrdersThatCannotTradeAreNoEvidence() {
+        assertSucceeds(
+                createBuy(COUNTERPARTY, 20, "99"),
+                createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 20, "99"),
+                createCommand(new Command.SetProductMark("C0", Prices.parse("93"))));
+        runForMs(3_000);
+        assertMarks("93", "93");
+
+        assertSucceeds(createBuy(THIRD_MEMBER_ACCOUNT, 20, "110"), createCommand(new Command.SetHalt("P", true)));
+        runForMs(3_000);
+        assertMarks("93", "93");
+
+        assertSucceeds(
+                createCommand(new Command.SetPriceLimits(
+                        List.of(new Command.PriceLimits("C0", Prices.parse("90"), Prices.parse("105"))))),
+                createCommand(new Command.SetHalt("P", false)));
+        runForMs(3_000);
+        assertMarks("93", "93");
     }
 
     private static Command.ContractPrices createPrices(String contract) {

@@ -16,6 +16,7 @@ import io.tidemark.protocol.wire.CreditRequestEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
+import io.tidemark.protocol.wire.PollAgesEncoder;
 import io.tidemark.protocol.wire.RemoveOrderEncoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
@@ -125,8 +126,21 @@ class UpgradedOrderTest {
         }
     }
 
+    /** Responds to the first probe. Until then the marks of an upgraded gateway are stale. */
+    private static void confirmMarks(Gateway gateway) {
+        gateway.beginEntry(1, 0);
+        gateway.endEntry();
+        byte[] response = Messages.encode(
+                new PollAgesEncoder(),
+                ages -> ages.enginesCount(1).next().ageNs(0).engine(0));
+        gateway.beginEntry(1, 0);
+        gateway.onMessage(LAYOUT.getEngineGroup(0), new UnsafeBuffer(response), 0, response.length);
+        gateway.endEntry();
+    }
+
     private void assertReserveOfSecondClose(String expectedReserve) throws IOException {
         Gateway gateway = upgradeGateway();
+        confirmMarks(gateway);
 
         sendSell(gateway, X, Effect.CLOSE, "100");
 

@@ -122,7 +122,7 @@ final class IdealMarks {
                         table.getReport(contract).settledOpenInterest));
         changedContracts.clear();
         for (int engine = 0; engine < referenceData.getEngineCount(); engine++) {
-            table.beginPoll(engine);
+            table.beginPoll(engine, /* isPeriodic= */ true);
             table.applyReports(engine, /* isCurrentDay= */ true);
         }
         for (int contract = 0; contract < markCounts.length; contract++) {

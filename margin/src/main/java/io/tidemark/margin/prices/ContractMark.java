@@ -31,6 +31,9 @@ final class ContractMark {
     /** Whether the lead has reported since this contract's last counted report. */
     boolean isReportDue = true;
 
+    /** Whether the report of the latest poll counts toward durations. That of an early poll only adds its trades. */
+    boolean isPollPeriodic = true;
+
     /** Whether the report of the unanswered poll may predate an operator's mark. */
     boolean isReportOutdated;
 
@@ -47,7 +50,7 @@ final class ContractMark {
     private long scaleNumerator = 1;
     private long scaleDenominator = 1;
 
-    // The lead's values since the latest poll of this contract, and since the poll before.
+    // The lead's values since the latest periodic poll of this contract, and since the poll before.
     private long leadLowSincePoll;
     private long leadHighSincePoll;
     private long leadLow;
@@ -123,11 +126,15 @@ final class ContractMark {
         return PriceMath.scale(move, scaleDenominator, scaleNumerator);
     }
 
-    void beginPoll(long leadValue) {
-        leadLow = leadLowSincePoll;
-        leadHigh = leadHighSincePoll;
-        leadLowSincePoll = leadValue;
-        leadHighSincePoll = leadValue;
+    void beginPoll(long leadValue, boolean isPeriodic) {
+        isReportOutdated = false;
+        isPollPeriodic = isPeriodic;
+        if (isPeriodic) {
+            leadLow = leadLowSincePoll;
+            leadHigh = leadHighSincePoll;
+            leadLowSincePoll = leadValue;
+            leadHighSincePoll = leadValue;
+        }
     }
 
     /** Follows a move of the lead, except as far as the provisional spread has anticipated it. */
@@ -174,6 +181,7 @@ final class ContractMark {
         output.writeBoolean(isExpired);
         output.writeBoolean(isNew);
         output.writeBoolean(isReportDue);
+        output.writeBoolean(isPollPeriodic);
         output.writeBoolean(isReportOutdated);
         prices.writeSnapshot(output);
         evidence.writeSnapshot(output);
@@ -195,6 +203,7 @@ final class ContractMark {
         isExpired = input.readBoolean();
         isNew = input.readBoolean();
         isReportDue = input.readBoolean();
+        isPollPeriodic = input.readBoolean();
         isReportOutdated = input.readBoolean();
         prices.readSnapshot(input);
         evidence.readSnapshot(input);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The next report of every contract, and the marks of the products that the caller owns. Polls and reports allocate nothing. */
 public final class MarkTable {
-    /** The least time between two polls of an engine. */
+    /** The least time between two periodic polls of an engine. */
     public static final long POLL_INTERVAL_NS = 100_000_000;
 
     private final IntPredicate ownerFilter;
@@ -111,10 +111,10 @@ public final class MarkTable {
         return isChanged;
     }
 
-    /** Precedes the reports of {@code engine}, by at least the time in which their trades can have happened. */
-    public void beginPoll(int engine) {
+    /** Precedes the reports of {@code engine}. Only those of periodic polls count toward durations. */
+    public void beginPoll(int engine, boolean isPeriodic) {
         for (ProductMarks product : ownedProducts) {
-            product.beginPoll(engine);
+            product.beginPoll(engine, isPeriodic);
         }
     }
 

@@ -119,7 +119,7 @@ public final class PriceProbes {
             return true;
         }
         ReferenceData data = priceSets.getReferenceData();
-        sendProbe(data.getOwnerEngine(data.getContract(contract).product()));
+        sendProbe(data.getOwnerEngine(data.getContract(contract).product()), /* requiresPolls= */ true);
         return false;
     }
 
@@ -134,9 +134,14 @@ public final class PriceProbes {
 
     /** Has no effect while a probe is unanswered, which bounds the backlog of the channel. */
     public void sendProbe(int engine) {
+        sendProbe(engine, /* requiresPolls= */ false);
+    }
+
+    private void sendProbe(int engine, boolean requiresPolls) {
         if (!isProbing(engine)) {
             probeTimesNs[engine] = nowNs;
-            writer.send(layout.getEngineGroup(engine), writer.begin(encoder));
+            writer.send(
+                    layout.getEngineGroup(engine), writer.begin(encoder).requiresPolls(Messages.toFlag(requiresPolls)));
         }
     }
 

@@ -79,11 +79,10 @@ final class ProductMarks {
         }
     }
 
-    void beginPoll(int engine) {
+    void beginPoll(int engine, boolean isPeriodic) {
         for (ContractMark mark : contracts) {
             if (mark.terms.engine() == engine) {
-                mark.isReportOutdated = false;
-                mark.beginPoll(lead.value);
+                mark.beginPoll(lead.value, isPeriodic);
             }
         }
     }
@@ -162,7 +161,7 @@ final class ProductMarks {
         mark.evidence.addTrades(report.trades, mark == lead);
         report.trades.clear();
         // While the lead's reports are late, a move of the whole product would look like a spread.
-        boolean isCounted = mark == lead || mark.isReportDue;
+        boolean isCounted = mark.isPollPeriodic && (mark == lead || mark.isReportDue);
         if (isCounted) {
             mark.isReportDue = false;
             mark.evidence.countReport(isValid ? report.bid : -INFINITY, isValid ? report.offer : INFINITY);
@@ -177,7 +176,7 @@ final class ProductMarks {
         mark.observeEvidence(floor, ceiling);
         if (mark == lead && (hasTrades || (report.bid > -INFINITY && report.offer < INFINITY))) {
             setIdleReportCount(0);
-        } else if (hasTrades) {
+        } else if (hasTrades && isCounted) {
             setIdleReportCount(idleReportCount + 1);
         }
         if (hasTrades || !isValid) {
@@ -197,10 +196,10 @@ final class ProductMarks {
                 }
                 mark.limitProvisionalSpread(
                         Math.min(0, add(floor, -lead.value)), Math.max(0, add(ceiling, -lead.value)));
-                mark.isReportDue = true;
+                mark.isReportDue |= lead.isPollPeriodic;
             }
         }
-        equalReportCount = lead.value == previousValue ? equalReportCount + 1 : 0;
+        equalReportCount = lead.value == previousValue ? equalReportCount + (lead.isPollPeriodic ? 1 : 0) : 0;
     }
 
     private boolean isFollower(ContractMark mark) {

@@ -155,7 +155,7 @@ class MarkTablePropertyTest {
 
     private static void runPoll(MarkTable table) {
         for (int engine = 0; engine < DATA.getEngineCount(); engine++) {
-            table.beginPoll(engine);
+            table.beginPoll(engine, /* isPeriodic= */ true);
             table.applyReports(engine, /* isCurrentDay= */ true);
         }
     }

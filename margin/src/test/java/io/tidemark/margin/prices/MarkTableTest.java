@@ -68,6 +68,21 @@ class MarkTableTest {
     }
 
     @Test
+    void earlyPollsApplyTradesAndShortenNoDuration() {
+        setQuotes(FRONT, "90", "91");
+        addTrade(FRONT, 20, "93");
+        addTrade(BACK, 20, "170");
+
+        for (int poll = 0; poll < 2 * REPORTS_PER_STEP; poll++) {
+            table.beginPoll(poll % 2, /* isPeriodic= */ false);
+            table.applyReports(poll % 2, /* isCurrentDay= */ true);
+        }
+
+        assertMarks("93", "186");
+        assertRange(BACK, "170", "200");
+    }
+
+    @Test
     void crossedBookIsNoEvidence() {
         setQuotes(FRONT, "95", "90");
 
@@ -116,7 +131,7 @@ class MarkTableTest {
 
     @Test
     void lateReportOfAMonthIsComparedWithTheLeadOfItsTime() {
-        table.beginPoll(1);
+        table.beginPoll(1, /* isPeriodic= */ true);
         addTrade(FRONT, 20, "93");
         IntStream.range(0, REPORTS_PER_STEP).forEach(poll -> pollEngine(0));
         addTrade(BACK, 20, "200");
@@ -181,7 +196,7 @@ class MarkTableTest {
     void reportOfAnotherDayOrFromBeforeAnOperatorsMarkIsNoEvidence() {
         addTrade(FRONT, 20, "90");
         table.applyReports(0, /* isCurrentDay= */ false);
-        table.beginPoll(0);
+        table.beginPoll(0, /* isPeriodic= */ true);
         table.invalidateReport(FRONT);
         addTrade(FRONT, 20, "90");
         table.applyReports(0, /* isCurrentDay= */ true);
@@ -304,7 +319,7 @@ class MarkTableTest {
     }
 
     private void pollEngine(int engine) {
-        table.beginPoll(engine);
+        table.beginPoll(engine, /* isPeriodic= */ true);
         table.applyReports(engine, /* isCurrentDay= */ true);
     }
 

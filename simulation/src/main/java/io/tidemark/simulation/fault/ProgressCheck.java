@@ -2,6 +2,8 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
@@ -13,6 +15,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.simulation.Call;
 import io.tidemark.simulation.SimulatedExchange;
 import io.tidemark.simulation.SimulatedRequest;
+import io.tidemark.workload.history.HistoryType;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -101,7 +104,7 @@ final class ProgressCheck {
         }
         ReferenceData data = exchange.getOpeningBooks().referenceData();
         for (int member = 0; member < data.getMemberCount(); member++) {
-            if (isConverged(getOwnerGroup(member)) && !needsHeldGains(member)) {
+            if (isConverged(getOwnerGroup(member)) && !needsHeldGains(member) && areMembersMarksPolled(member)) {
                 verifyRequestIsDecided(cluster.workload.createSmallestWithdrawal(member), "withdrawals");
             }
         }
@@ -172,10 +175,48 @@ final class ProgressCheck {
                 layout.getEngineGroup(data.getContract(order.contract()).engine());
         return topology.isConnected(gateway, authorityGroup)
                 && topology.isConnected(gateway, engineGroup)
+                && topology.isConnected(gateway, getOwnerEngineGroup(order.contract()))
+                && isMarkPolled(order.contract())
                 && IntStream.of(data.getAccountMember(order.account()), data.getAccountGroup(order.account()))
                         .filter(owner -> owner != ReferenceData.NO_GROUP)
                         .map(this::getOwnerGroup)
                         .allMatch(shard -> topology.isConnected(gateway, shard) && isConverged(shard));
+    }
+
+    /** A withdrawal needs the marks of the contracts that the member has held or traded. */
+    private boolean areMembersMarksPolled(int member) {
+        ReferenceData data = exchange.getReferenceData();
+        PositionStore carried =
+                exchange.getOpeningBooks().createPositionStore(account -> data.getAccountMember(account) == member);
+        IntStream carriedContracts = IntStream.range(
+                        0, exchange.getOpeningBooks().referenceData().getAccountCount())
+                .flatMap(account -> IntStream.range(0, carried.getEntryCount(account))
+                        .map(entry -> carried.getEntryContract(account, entry)));
+        IntStream tradedContracts = exchange.getEvents().stream()
+                .filter(event -> event.type() == HistoryType.FILLED && data.getAccountMember(event.account()) == member)
+                .mapToInt(AuditedEvent::contract);
+        return IntStream.concat(carriedContracts, tradedContracts).distinct().allMatch(this::isMarkPolled);
+    }
+
+    /** Returns whether the owner reaches the engines of the contract and of its lead. */
+    private boolean isMarkPolled(int contract) {
+        ReferenceData data = exchange.getReferenceData();
+        String product = data.getProduct(data.getContract(contract).product()).name();
+        // A shard that the owner has skipped can know an earlier lead.
+        IntStream leads = IntStream.range(0, layout.shardCount())
+                .mapToObj(shard -> exchange.getLedger(shard).listLeads())
+                .flatMap(List::stream)
+                .filter(lead -> lead.product().equals(product))
+                .mapToInt(lead -> data.requireContract(lead.lead()));
+        return IntStream.concat(IntStream.of(contract), leads)
+                .map(polled -> layout.getEngineGroup(data.getContract(polled).engine()))
+                .allMatch(group -> topology.isConnected(getOwnerEngineGroup(contract), group));
+    }
+
+    private int getOwnerEngineGroup(int contract) {
+        ReferenceData data = exchange.getReferenceData();
+        return layout.getEngineGroup(
+                data.getOwnerEngine(data.getContract(contract).product()));
     }
 
     /** Returns whether the shard must by now have reclaimed all credit that it cannot recall. */

@@ -164,7 +164,7 @@ final class PlainValuation {
                     table.getReport(contract).settledOpenInterest);
         }
         for (int engine = 0; engine < data.getEngineCount(); engine++) {
-            table.beginPoll(engine);
+            table.beginPoll(engine, /* isPeriodic= */ true);
             table.applyReports(engine, /* isCurrentDay= */ true);
         }
         IntStream.range(0, data.getContractCount())

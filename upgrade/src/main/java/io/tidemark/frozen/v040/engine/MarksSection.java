@@ -63,6 +63,7 @@ final class MarksSection {
                 ownedProducts.stream().mapToInt(contracts -> contracts.length).sum());
         // No probe waits.
         Snapshots.writeBits(output, new BitSet());
+        Snapshots.writeBits(output, new BitSet());
         writeCopies(0, layout.getGroupCount());
         writeStamps();
     }
@@ -96,6 +97,7 @@ final class MarksSection {
         output.writeBoolean(data.isExpired(contract));
         output.writeBoolean(/* isNew */ false);
         output.writeBoolean(/* isReportDue */ true);
+        output.writeBoolean(/* isPollPeriodic */ true);
         output.writeBoolean(/* isReportOutdated */ false);
         long low = Math.min(mark, settlement);
         long high = Math.max(mark, settlement);
@@ -119,8 +121,9 @@ final class MarksSection {
     }
 
     private void writePoller() throws IOException {
-        writeCopies(0, /* nextPollNs and polledSequenceBound */ 2);
+        writeCopies(0, /* nextPollNs, nextEarlyPollNs and polledSequenceBound */ 3);
         output.writeBoolean(/* hasHadLeader */ true);
+        Snapshots.writeBits(output, /* overdueEngines */ new BitSet());
         writeCopies(/* no unanswered poll */ Long.MIN_VALUE, layout.engineCount());
         writeCopies(STALE_TIME_NS, layout.engineCount());
         writeCopies(/* event counts */ 0, layout.engineCount());
