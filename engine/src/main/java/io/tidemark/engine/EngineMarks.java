@@ -95,6 +95,7 @@ final class EngineMarks {
             isUpgraded = false;
             reporter.discardOrders();
             reporter.recountOpenInterests();
+            previousMarks.sendUnsentMarks(closedDay, this::getOwnerGroup, writer);
             table.measureSpreads();
             publisher.publishChanges(closedDay, /* isFromOperator= */ false);
         }
@@ -158,10 +159,8 @@ final class EngineMarks {
             return;
         }
         reporter.discardEvidence(contract);
-        int owner =
-                referenceData.getOwnerEngine(referenceData.getContract(contract).product());
         writer.send(
-                layout.getEngineGroup(owner),
+                getOwnerGroup(contract),
                 writer.begin(new OperatorMarkEncoder())
                         .price(price)
                         .contract(contract)
@@ -313,6 +312,11 @@ final class EngineMarks {
                     getEngineGroup(contract),
                     writer.begin(new DiscardEvidenceEncoder()).contract(contract));
         }
+    }
+
+    private int getOwnerGroup(int contract) {
+        return layout.getEngineGroup(
+                referenceData.getOwnerEngine(referenceData.getContract(contract).product()));
     }
 
     private int getEngineGroup(int contract) {

@@ -150,6 +150,63 @@ class ConsoleSafetyTest {
         assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess()).doesNotContain("M3");
     }
 
+    /** The requests reach the node although the console has aborted the first, as if they had waited in its sockets (B508). */
+    @ParameterizedTest
+    @CsvSource({
+        "member-release, member-kill-switch, 0",
+        "member-release, member-kill-switch, 1",
+        "member-kill-switch, member-release, 0",
+        "member-kill-switch, member-release, 1"
+    })
+    void lastOfTwoDelayedDecisionsStands(String firstButton, String lastButton, int firstArrival) throws Exception {
+        cluster.runCommand("desk", "kill-switch", "member", "M2").assertSuccess();
+        selectMember("M2");
+        browser.waitForText("#credit .title", "BLOCKED");
+        browser.evaluateCondition("""
+        const send = window.fetch;
+        window.delayedRequests = [];
+        window.responseCount = 0;
+        window.fetch = (url, options) => (options.method !== 'PUT' ? send(url, options)
+          : new Promise((resolve) => delayedRequests.push(resolve))
+            .then(() => send(url, { ...options, signal: null }))
+            .finally(() => setTimeout(() => responseCount++, 200)));
+        return true""");
+        for (String button : List.of(firstButton, lastButton)) {
+            browser.clickElement("#" + button);
+            browser.clickElement("#confirm");
+            browser.clickElement("#cancel");
+        }
+
+        int responseCount = 0;
+        for (int index : List.of(firstArrival, 1 - firstArrival)) {
+            browser.evaluateCondition("delayedRequests[" + index + "](); return true");
+            String condition = "return responseCount === " + ++responseCount;
+            TestCluster.waitUntil("the node has responded", () -> browser.evaluateCondition(condition));
+        }
+
+        assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess().contains("M2"))
+                .isEqualTo(lastButton.equals("member-kill-switch"));
+        assertThat(browser.isDisplayed("dialog")).isFalse();
+        assertThat(browser.isDisplayed("#release-failures")).isFalse();
+        cluster.runCommand("desk", "kill-switch", "member", "M2", "--release").assertSuccess();
+    }
+
+    @Test
+    void failedReleaseIsReportedWithoutReopeningItsDialog() throws Exception {
+        cluster.runCommand("desk", "kill-switch", "member", "M1").assertSuccess();
+        selectMember("M1");
+        browser.blockRequests("*/kill-switches/member/M1");
+        browser.clickElement("#member-release");
+        TestCluster.waitUntil(
+                "the dialog accepts a confirmation", () -> browser.countElements("#confirm:enabled") == 1);
+        browser.evaluateCondition(
+                "['#confirm', '#cancel'].forEach((selector) => document.querySelector(selector).click()); return true");
+
+        browser.waitForText("#release-failures", "Release member M1: The outcome is unknown");
+        assertThat(browser.isDisplayed("dialog")).isFalse();
+        cluster.runCommand("desk", "kill-switch", "member", "M1", "--release").assertSuccess();
+    }
+
     @Test
     void repeatedConfirmationReportsThatTheBlockWasReleasedSince() throws Exception {
         selectMember("M4");
@@ -172,16 +229,12 @@ class ConsoleSafetyTest {
         browser.clickElement("#confirm");
 
         browser.waitForText("#confirmation-error", "the member is not blocked");
+        assertThat(browser.getText("#confirmation-error")).containsPattern("repetition.* applied at [0-9 :-]+ UTC");
     }
 
     @Test
     void changeOfALimitRefreshesItsPanelWithoutItsTimer() throws Exception {
-        // Cancels the pending timers of the slow panels, and disables later ones.
-        browser.evaluateCondition("""
-        const schedule = window.setTimeout;
-        window.setTimeout = (task, delayMs) => (delayMs === 20000 ? 0 : schedule(task, delayMs));
-        document.dispatchEvent(new Event('visibilitychange'));
-        return true""");
+        disableLimitTimer();
         browser.waitForText("#connection", "Live");
 
         cluster.runCommand("desk", "position-limit", "X", "40", "--for", "CARRIER")
@@ -192,6 +245,24 @@ class ConsoleSafetyTest {
             cluster.runCommand("desk", "position-limit", "X", "1000", "--for", "CARRIER")
                     .assertSuccess();
         }
+    }
+
+    @Test
+    void figuresThatAreNotRefreshedShowTheirAge() throws Exception {
+        disableLimitTimer();
+
+        browser.waitForText("#limits .note", " s old");
+    }
+
+    @Test
+    void haltsAreShownInTheHeader() throws Exception {
+        try {
+            cluster.runCommand("desk", "halt", "X").assertSuccess();
+            browser.waitForText("#halts", "Halted: X");
+        } finally {
+            cluster.runCommand("desk", "resume", "X").assertSuccess();
+        }
+        TestCluster.waitUntil("the halt is no longer shown", () -> !browser.isDisplayed("#halts"));
     }
 
     @Test
@@ -253,6 +324,7 @@ class ConsoleSafetyTest {
     void pointerStaysOnItsMemberWhileTheRankingChanges() throws Exception {
         browser.movePointer(getMemberRow("M3"));
         raiseUtilization("M20", 60, "62.0%");
+        assertThat(browser.getText("#members h2")).contains("Sorting paused");
         browser.clickPointer();
         assertThat(browser.getText("#credit-member")).isEqualTo("M3");
 
@@ -261,6 +333,7 @@ class ConsoleSafetyTest {
             String table = browser.getText("#members tbody");
             return table.indexOf("M20") < table.indexOf("M3");
         });
+        assertThat(browser.getText("#members h2")).doesNotContain("Sorting paused");
     }
 
     @Test
@@ -291,7 +364,7 @@ class ConsoleSafetyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"390, 844", "1366, 768"})
+    @CsvSource({"390, 844", "1280, 720", "1366, 768"})
     void longestNameHidesNothing(int width, int height) throws Exception {
         cluster.runCommand("desk", "kill-switch", "member", LONG_NAME).assertSuccess();
         browser.setViewport(width, height);
@@ -301,7 +374,13 @@ class ConsoleSafetyTest {
         browser.waitForText("#changes", LONG_NAME);
         browser.saveScreenshot(Path.of("target", "console-" + width + ".png"));
 
-        assertThat(List.of("html", "#members .content", "#credit", "#kill-switches .content", "#changes .content"))
+        assertThat(List.of(
+                        "html",
+                        "#members .content",
+                        "#credit",
+                        "#limits .content",
+                        "#kill-switches .content",
+                        "#changes .content"))
                 .noneMatch(browser::overflowsHorizontally);
         browser.clickElement("#member-kill-switch");
         browser.saveScreenshot(Path.of("target", "console-dialog-" + width + ".png"));
@@ -352,6 +431,18 @@ class ConsoleSafetyTest {
     private static void signIn() throws Exception {
         browser.typeText("#token", cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR) + "\n");
         browser.waitForText("#members", "MAKER");
+    }
+
+    /** A query of limits seems to take a minute, so its next one would follow after the longest interval. That timer is dropped. */
+    private static void disableLimitTimer() {
+        browser.evaluateCondition("""
+        const [schedule, send, getTime] = [window.setTimeout, window.fetch, Date.now];
+        let offsetMs = 0;
+        Date.now = () => getTime() + offsetMs;
+        window.fetch = (url, options) => send(url, options).finally(() => { offsetMs += url.includes('limits') ? 60000 : 0; });
+        window.setTimeout = (task, delayMs) => (delayMs === 20000 ? 0 : schedule(task, delayMs));
+        document.dispatchEvent(new Event('visibilitychange'));
+        return true""");
     }
 
     private static String getMemberRow(String member) {

@@ -3,6 +3,8 @@ package io.tidemark.server.api;
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
 import static java.net.HttpURLConnection.HTTP_OK;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tidemark.client.desk.ClusterPage;
 import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Codes;
@@ -10,9 +12,11 @@ import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.DecisionOrder;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.admin.FixedPoint.Rate;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
@@ -30,8 +34,9 @@ import org.jspecify.annotations.Nullable;
 /** The operations that change the exchange. The records are their bodies, which JSON parsing needs to be public. */
 public final class ChangeRoutes {
     public static final String KEY_HEADER = "Idempotency-Key";
+    public static final String LEDGER_TIME_HEADER = "Tidemark-Ledger-Time";
+    public static final String DECISION_ORDER_HEADER = "Tidemark-Decision-Order";
 
-    static final String LEDGER_TIME_HEADER = "Tidemark-Ledger-Time";
     private static final int HTTP_UNPROCESSABLE = 422;
 
     /** {@code transferId} is the idempotency key, in the same space as the ids of the binary protocol. */
@@ -74,10 +79,17 @@ public final class ChangeRoutes {
         }
     }
 
+    /** Only a transfer has a {@code reason}. */
+    record Rejection(
+            String error,
+            @JsonInclude(Include.NON_NULL) @Nullable String reason) {}
+
     private ChangeRoutes() {}
 
     static void addRoutes(ApiRouter api) {
         api.addUrgentChange("PUT", "/kill-switches/{scope}/{id}", Access.OPERATOR, ChangeRoutes::setKillSwitch);
+        // A kill switch may follow this query, so it has no concurrency limit either.
+        api.addUrgentChange("GET", "/ledger-time", Access.OPERATOR, ChangeRoutes::readLedgerTime);
         api.addChange("POST", "/members/{member}/deposits", call -> transferFunds(call, TransferType.DEPOSIT));
         api.addChange("POST", "/members/{member}/withdrawals", call -> transferFunds(call, TransferType.WITHDRAW));
         api.addChange("PUT", "/contracts/{contract}/mark", ChangeRoutes::setMark);
@@ -94,6 +106,11 @@ public final class ChangeRoutes {
         api.addChange("POST", "/accounts", ChangeRoutes::addAccounts);
         api.addChange("POST", "/settlements", ChangeRoutes::settleDay);
         api.addChange("POST", "/settlements/dry-run", ChangeRoutes::previewSettlement);
+    }
+
+    private static Response readLedgerTime(ApiCall call) throws IOException {
+        return Response.createJson(
+                HTTP_OK, Map.of("ledger_time", Long.toString(call.getDesk().readLedgerTime())));
     }
 
     private static Response setKillSwitch(ApiCall call) throws IOException {
@@ -170,31 +187,53 @@ public final class ChangeRoutes {
         if (body.amount() <= 0) {
             throw new InvalidInputException("amount " + Money.format(body.amount()) + " must be positive");
         }
+        boolean isRepetition =
+                call.getDesk().getTransfer(call.getMember(), body.transferId()).isUsed();
         Reason reason =
                 call.getDeskUnlessAbandoned().transferFunds(type, call.getMember(), body.transferId(), body.amount());
+        // The time is read afterwards, because the first request may have been pending.
+        Repetition repetition = isRepetition && reason != Reason.DUPLICATE_TRANSFER_ID
+                ? new Repetition(
+                        call.getDesk()
+                                .getTransfer(call.getMember(), body.transferId())
+                                .timeUs(),
+                        /* superseded= */ false)
+                : null;
         if (reason == Reason.NONE) {
-            return Response.createJson(HTTP_OK, body);
+            return Repetition.createResponse(HTTP_OK, body, repetition);
         }
         String code = Codes.getCode(reason);
         String message = "transfer_id " + body.transferId() + " with amount " + Money.format(body.amount())
                 + " is rejected: " + code;
-        return Response.createJson(HTTP_UNPROCESSABLE, Map.of("error", message, "reason", code));
+        return Repetition.createResponse(HTTP_UNPROCESSABLE, new Rejection(message, code), repetition);
     }
 
     static Response executeCommand(ApiCall call, Command command) throws IOException {
         String key = getKey(call);
         Optional<Long> requestedTimeNs = call.parseHeader(LEDGER_TIME_HEADER, ApiCall::parseInteger);
+        DecisionOrder order =
+                call.parseHeader(DECISION_ORDER_HEADER, DecisionOrder::parse).orElse(null);
         long decisionTimeNs = requestedTimeNs.isPresent()
                 ? requestedTimeNs.get()
                 : call.getDesk().readLedgerTime();
+        boolean isRepetition =
+                call.request().findHeader(KEY_HEADER) != null && call.getDesk().isKeyUsed(key);
         // The connection reveals a delay up to here, and the time any later one.
-        Change change = call.getDeskUnlessAbandoned().executeCommand(key, command, decisionTimeNs);
+        Change change = call.getDeskUnlessAbandoned()
+                .executeCommand(new LedgerRequest.Submit(key, command, decisionTimeNs, order));
+        Repetition repetition = isRepetition
+                ? new Repetition(
+                        change.timeUs(),
+                        change.status() != Change.Status.REJECTED
+                                && call.getDesk().isSuperseded(command))
+                : null;
         return switch (change.status()) {
-            case COMPLETED -> Response.createJson(HTTP_OK, change);
+            case COMPLETED -> Repetition.createResponse(HTTP_OK, change, repetition);
             case IN_PROGRESS ->
-                Response.createJson(HTTP_ACCEPTED, change)
+                Repetition.createResponse(HTTP_ACCEPTED, change, repetition)
                         .withHeader("Location", ApiRouter.PREFIX + "/changes/" + change.key());
-            case REJECTED -> Response.createError(HTTP_UNPROCESSABLE, change.detail());
+            case REJECTED ->
+                Repetition.createResponse(HTTP_UNPROCESSABLE, new Rejection(change.detail(), null), repetition);
         };
     }
 

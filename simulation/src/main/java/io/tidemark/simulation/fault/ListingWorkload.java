@@ -112,10 +112,13 @@ final class ListingWorkload {
     }
 
     private Command drawFollowingCommand(String contract, String product, long price) {
-        return switch (random.nextInt(4)) {
+        return switch (random.nextInt(7)) {
             case 0 -> new Command.SetMark(contract, price + Prices.ONE);
             case 1 -> new Command.SetProductMark(contract, price - Prices.ONE);
             case 2 -> new Command.SetPositionLimit(Scope.MEMBER, null, product, random.nextInt(100));
+            case 3 -> new Command.SetLead(contract);
+            case 4 -> new Command.SetMarkVolume(product, random.nextInt(1, 30));
+            case 5 -> new Command.ConfirmMarks(random.nextBoolean() ? product : null);
             default -> new Command.SetMarginRate(product, random.nextInt(500, 4000));
         };
     }

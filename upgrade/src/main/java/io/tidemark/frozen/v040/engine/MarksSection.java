@@ -66,6 +66,7 @@ final class MarksSection {
         Snapshots.writeBits(output, new BitSet());
         writeCopies(0, layout.getGroupCount());
         writeStamps();
+        writeUnsentMarks();
     }
 
     private void writeTable(List<int[]> ownedProducts) throws IOException {
@@ -86,8 +87,7 @@ final class MarksSection {
         Contract current = data.getContract(contract);
         Contract widest = isClosing ? current : calculator.getWidestTerms(contract);
         long settlement = widest.settlementPrice();
-        boolean isSettled = isClosing || events.getAnchor(contract).closedDay() < closedDay;
-        long mark = isSettled ? settlement : calculator.computeMark(contract);
+        long mark = computeMark(contract);
         long lowerLimit = Math.min(current.lowerLimit(), settlement);
         long upperLimit = Math.max(current.upperLimit(), settlement);
         Snapshots.writeLongs(output, settlement, lowerLimit, upperLimit, /* value */ mark);
@@ -146,6 +146,27 @@ final class MarksSection {
             output.writeInt(contract);
             output.writeLong(anchor.commandStamp());
         }
+    }
+
+    /** Writes the marks of this engine's contracts that have an anchor and another owner. */
+    private void writeUnsentMarks() throws IOException {
+        List<Integer> contracts = IntStream.range(0, data.getContractCount())
+                .filter(contract -> feed.isOwnContract(contract)
+                        && !feed.isOwnContract(events.getContracts(events.getProduct(contract))[0]))
+                .filter(contract -> !isClosing
+                        && (events.getAnchor(contract).commandStamp() > 0
+                                || events.getAnchor(contract).price()
+                                        != calculator.getWidestTerms(contract).settlementPrice()))
+                .boxed()
+                .toList();
+        Snapshots.writeEach(output, contracts, contract -> {
+            output.writeInt(contract);
+            output.writeLong(computeMark(contract));
+        });
+    }
+
+    private long computeMark(int contract) {
+        return isClosing ? data.getContract(contract).settlementPrice() : calculator.computeMark(contract);
     }
 
     private void writePrices(boolean isLead, long... markRangeAndBounds) throws IOException {

@@ -28,13 +28,16 @@ public final class LedgerImporter {
         MarkSections.writeFeeds(ledger, output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
         getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
-        getField(ledger, "transfers", Transfers.class).writeSnapshot(output);
+        TransfersSection.writeSnapshot(getField(ledger, "transfers", Transfers.class), output);
         getField(ledger, "settlement", Settlement.class).writeSnapshot(output);
         getField(ledger, "receiver", ChangeReceiver.class).writeSnapshot(output);
-        getField(ledger, "authority", ChangeAuthority.class).writeSnapshot(output);
+        AuthoritySection.writeSnapshot(getField(ledger, "authority", ChangeAuthority.class), output);
         getField(ledger, "review", SettlementReview.class).writeSnapshot(output);
         getField(ledger, "assembler", CommandAssembler.class).writeSnapshot(output);
         getField(ledger, "recorder", ArchiveRecorder.class).writeSnapshot(output);
         getField(ledger, "deficits", Deficits.class).writeSnapshot(output);
+        // ExceededLimits: no request and no limit. An upgrade cancels no order.
+        output.writeLong(0);
+        output.writeInt(0);
     }
 }
