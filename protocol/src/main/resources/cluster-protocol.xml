@@ -126,8 +126,8 @@
     <field name="reachable" id="2" type="Flag"/>
   </sbe:message>
 
-  <!-- A RemoveOrder that an operator's change awaits, from a gateway through shard 0 to an engine that the gateway
-       cannot reach. It returns the same way once the order can no longer trade. -->
+  <!-- A RemoveOrder from a gateway through a shard to an engine that the gateway cannot reach. It returns the same way
+       once the order can no longer trade. changeNumber is 0 unless an operator's change awaits it. -->
   <sbe:message name="RelayedCancel" id="322" sinceVersion="4">
     <field name="orderKey" id="1" type="int64"/>
     <field name="changeNumber" id="2" type="int64"/>
@@ -234,6 +234,21 @@
     <field name="returnedTotal" id="3" type="int64" description="The sum of the returns of this holder that threshold includes"/>
     <field name="epoch" id="4" type="int32"/>
     <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="The loans of the other holders and the collected margin, which a cancel or a close there can free"/>
+  </sbe:message>
+
+  <!-- Shard to engine, for a position limit that was lowered: cancel the newest opening orders until the others have at
+       most maxLots. The largest int64 only asks for the response. -->
+  <sbe:message name="WorkingLotsCap" id="550" sinceVersion="5">
+    <field name="resource" id="1" type="int64"/>
+    <field name="requestNumber" id="2" type="int64"/>
+    <field name="maxLots" id="3" type="int64"/>
+  </sbe:message>
+
+  <!-- Engine to shard: the response to a WorkingLotsCap, behind its cancels. -->
+  <sbe:message name="WorkingLotsTotal" id="551" sinceVersion="5">
+    <field name="resource" id="1" type="int64"/>
+    <field name="requestNumber" id="2" type="int64"/>
+    <field name="workingLots" id="3" type="int64" description="The weighted open lots of the remaining opening orders"/>
   </sbe:message>
 
   <!-- Gateway to shard. It also gives up the leases of all older epochs. -->
@@ -389,7 +404,7 @@
     <field name="ranDuringOutage" id="2" type="Flag"/>
   </sbe:message>
 
-  <!-- Sent only by releases before 0.5.0: an operator's mark or a settlement price, from an engine or with a listing. -->
+  <!-- An operator's mark or a settlement price of a release before 0.5.0, for the owner. That release's later fields are not read. -->
   <sbe:message name="MarkAnchor" id="160" sinceVersion="2">
     <field name="price" id="1" type="int64"/>
     <field name="stamp" id="2" type="int64"/>
@@ -398,9 +413,6 @@
     <field name="contract" id="5" type="int32"/>
     <field name="openInterest" id="6" type="int64" sinceVersion="3"/>
     <field name="commandStamp" id="7" type="int64" sinceVersion="4" description="Orders the anchors of a contract. That of its CommandMark, or else the stamp"/>
-    <field name="impliedPrice" id="8" type="int64" sinceVersion="4" description="By the lead's mark, at the time of an operator's mark. Otherwise the price"/>
-    <field name="revision" id="9" type="int32" sinceVersion="4" description="Counts the computations of impliedPrice. It is 0 unless an operator set the mark"/>
-    <field name="basis" id="10" type="int64" sinceVersion="4" description="The part of the distance between price and impliedPrice that is the lead's basis"/>
   </sbe:message>
 
   <!-- An owner to every gateway and shard: the contracts of its products that have changed since its previous price set. -->
@@ -422,8 +434,10 @@
     </group>
   </sbe:message>
 
-  <!-- Gateway or shard to engine, with at most one unanswered. A shard's response waits for polls that follow the probe. -->
-  <sbe:message name="PriceProbe" id="501" sinceVersion="5"/>
+  <!-- Gateway or shard to engine, with at most one unanswered. -->
+  <sbe:message name="PriceProbe" id="501" sinceVersion="5">
+    <field name="requiresPolls" id="1" type="Flag" description="The engine polls early, and responds when those polls are answered"/>
+  </sbe:message>
 
   <!-- The response to a PriceProbe, behind the price sets that contain the reports of these polls. -->
   <sbe:message name="PollAges" id="502" sinceVersion="5">

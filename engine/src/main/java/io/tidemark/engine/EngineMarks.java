@@ -47,6 +47,7 @@ final class EngineMarks {
     private final PendingProbes probes;
     private final PreviousMarks previousMarks = new PreviousMarks();
     private final EarlyMessages earlyMessages = new EarlyMessages();
+    private final PriceProbeDecoder probeDecoder = new PriceProbeDecoder();
     private ReferenceData referenceData;
     private int closedDay;
 
@@ -94,6 +95,7 @@ final class EngineMarks {
             isUpgraded = false;
             reporter.discardOrders();
             reporter.recountOpenInterests();
+            previousMarks.sendUnsentMarks(closedDay, this::getOwnerGroup, writer);
             table.measureSpreads();
             publisher.publishChanges(closedDay, /* isFromOperator= */ false);
         }
@@ -110,7 +112,11 @@ final class EngineMarks {
     /** Applies the message and returns true if it concerns marks. */
     boolean tryApplyMessage(int sourceGroup, DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case PriceProbeDecoder.TEMPLATE_ID -> probes.addProbe(sourceGroup, nowNs);
+            case PriceProbeDecoder.TEMPLATE_ID ->
+                probes.addProbe(
+                        sourceGroup,
+                        Messages.wrapDecoder(probeDecoder, buffer, offset).requiresPolls() == Flag.TRUE,
+                        nowNs);
             case PollDecoder.TEMPLATE_ID -> reporter.respondToPoll(sourceGroup, closedDay);
             case ContractReportDecoder.TEMPLATE_ID -> poller.onReport(buffer, offset, referenceData.getContractCount());
             case PollResponseDecoder.TEMPLATE_ID -> {
@@ -153,10 +159,8 @@ final class EngineMarks {
             return;
         }
         reporter.discardEvidence(contract);
-        int owner =
-                referenceData.getOwnerEngine(referenceData.getContract(contract).product());
         writer.send(
-                layout.getEngineGroup(owner),
+                getOwnerGroup(contract),
                 writer.begin(new OperatorMarkEncoder())
                         .price(price)
                         .contract(contract)
@@ -195,14 +199,14 @@ final class EngineMarks {
     }
 
     void endEntry() {
-        hasChanges |= poller.pollIfDue(nowNs);
+        hasChanges |= poller.pollIfDue(nowNs, probes.isPollRequested());
         publishChanges();
         publisher.resumeResponsiveGroups(closedDay);
         probes.sendResponses(nowNs, closedDay);
     }
 
     long getNextDeadlineNs() {
-        return Math.min(poller.getNextDeadlineNs(), probes.getNextDeadlineNs());
+        return Math.min(poller.getNextDeadlineNs(probes.isPollRequested()), probes.getNextDeadlineNs());
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -308,6 +312,11 @@ final class EngineMarks {
                     getEngineGroup(contract),
                     writer.begin(new DiscardEvidenceEncoder()).contract(contract));
         }
+    }
+
+    private int getOwnerGroup(int contract) {
+        return layout.getEngineGroup(
+                referenceData.getOwnerEngine(referenceData.getContract(contract).product()));
     }
 
     private int getEngineGroup(int contract) {

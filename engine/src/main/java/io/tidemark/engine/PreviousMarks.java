@@ -1,15 +1,19 @@
 package io.tidemark.engine;
 
+import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CommandMarkDecoder;
 import io.tidemark.protocol.wire.MarkAnchorDecoder;
+import io.tidemark.protocol.wire.MarkAnchorEncoder;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,9 @@ final class PreviousMarks {
 
     /** By contract, the stamp of its latest mark. */
     private final Map<Integer, Long> stamps = new TreeMap<>();
+
+    /** By contract, the marks that the owner may lack: release 0.1.0 sent it none, and later ones skipped it while it was unresponsive. */
+    private final Map<Integer, Long> unsentPrices = new TreeMap<>();
 
     static @Nullable Mark decodeMark(DirectBuffer buffer, int offset) {
         return switch (Messages.getTemplateId(buffer, offset)) {
@@ -51,14 +58,33 @@ final class PreviousMarks {
         return isLatest;
     }
 
-    void writeSnapshot(DataOutput output) throws IOException {
-        Snapshots.writeEach(output, stamps.entrySet(), entry -> {
-            output.writeInt(entry.getKey());
-            output.writeLong(entry.getValue());
+    void sendUnsentMarks(int closedDay, IntUnaryOperator ownerGroupFinder, MessageWriter writer) {
+        unsentPrices.forEach((contract, price) -> {
+            long stamp = Math.max(1, stamps.getOrDefault(contract, 0L));
+            MarkAnchorEncoder anchor = writer.begin(new MarkAnchorEncoder())
+                    .price(price)
+                    .stamp(stamp)
+                    .wallTimeUs(0)
+                    .closedDay(closedDay)
+                    .contract(contract)
+                    .openInterest(0)
+                    .commandStamp(stamp);
+            writer.send(ownerGroupFinder.applyAsInt(contract), anchor);
         });
+        unsentPrices.clear();
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        for (Map<Integer, Long> values : List.of(stamps, unsentPrices)) {
+            Snapshots.writeEach(output, values.entrySet(), entry -> {
+                output.writeInt(entry.getKey());
+                output.writeLong(entry.getValue());
+            });
+        }
     }
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> stamps.put(input.readInt(), input.readLong()));
+        Snapshots.readEach(input, () -> unsentPrices.put(input.readInt(), input.readLong()));
     }
 }

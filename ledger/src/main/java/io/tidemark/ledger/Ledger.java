@@ -17,6 +17,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.GroupView;
@@ -28,6 +29,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.admin.TokenRegistry;
+import io.tidemark.protocol.admin.TransferRecord;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
@@ -69,6 +71,7 @@ import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
+import io.tidemark.protocol.wire.WorkingLotsTotalDecoder;
 import io.tidemark.replication.Outbox;
 import io.tidemark.replication.StateMachine;
 import java.io.DataInput;
@@ -266,6 +269,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                                 .member());
             case StepPermitReturnDecoder.TEMPLATE_ID ->
                 stepPermits.onReturn(sourceGroup, Messages.wrapDecoder(new StepPermitReturnDecoder(), buffer, offset));
+            case WorkingLotsTotalDecoder.TEMPLATE_ID ->
+                receiver.getExceededLimits()
+                        .onTotal(
+                                shard.layout.getIndexInRole(sourceGroup),
+                                Messages.wrapDecoder(new WorkingLotsTotalDecoder(), buffer, offset));
             case PositionQueryDecoder.TEMPLATE_ID -> members.sendPositionTotals(sourceGroup);
             case ExposureReportDecoder.TEMPLATE_ID ->
                 monitor.onExposureReport(
@@ -369,6 +377,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 Math.min(transfers.getNextDeadlineNs(), monitor.getNextDeadlineNs()));
         timerNs = Math.min(timerNs, feeds.getGatewayPositions().getNextDeadlineNs());
         timerNs = Math.min(timerNs, deferrals.getNextDeadlineNs());
+        timerNs = Math.min(timerNs, receiver.getExceededLimits().getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 
@@ -394,6 +403,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         assembler.writeSnapshot(output);
         recorder.writeSnapshot(output);
         deficits.writeSnapshot(output);
+        receiver.getExceededLimits().writeSnapshot(output);
     }
 
     @Override
@@ -418,6 +428,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         assembler.readSnapshot(input);
         recorder.readSnapshot(input);
         deficits.readSnapshot(input);
+        receiver.getExceededLimits().readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {
@@ -527,6 +538,16 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                                     + shard.index);
         }
         return change;
+    }
+
+    @Override
+    public boolean isSuperseded(Command command) {
+        return authority.isSuperseded(command);
+    }
+
+    @Override
+    public TransferRecord getTransfer(LedgerRequest.GetTransfer query) {
+        return transfers.describeTransfer(shard.getReferenceData().requireMember(query.member()), query.transferId());
     }
 
     @Override

@@ -4,7 +4,10 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
@@ -12,6 +15,8 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +31,14 @@ class ModuleDependencyTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
             .importPackages("io.tidemark");
+
+    /** The classes in a frozen package that are not from the release's jar. */
+    private static final DescribedPredicate<JavaClass> IMPORTERS = DescribedPredicate.describe(
+            "are importers",
+            type -> type.getName().startsWith("io.tidemark.frozen.")
+                    && Files.exists(Path.of(
+                            "../upgrade/src/main/java",
+                            type.getName().replace('.', '/').replaceFirst("\\$.*", "") + ".java")));
 
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
@@ -49,9 +62,20 @@ class ModuleDependencyTest {
         noClasses()
                 .that()
                 .resideInAnyPackage(toPackages(module))
+                .and(not(IMPORTERS))
                 .should()
                 .dependOnClassesThat(resideInAPackage("io.tidemark..")
                         .and(not(resideInAnyPackage(toPackages(module + " " + allowedModules)))))
+                .check(CLASSES);
+    }
+
+    @Test
+    void importersUseNoClassOfTodaysStateMachines() {
+        noClasses()
+                .that(IMPORTERS)
+                .should()
+                .dependOnClassesThat(resideInAPackage("io.tidemark..")
+                        .and(not(resideInAnyPackage(toPackages("frozen upgrade protocol")))))
                 .check(CLASSES);
     }
 
@@ -88,6 +112,20 @@ class ModuleDependencyTest {
                 .orShould()
                 .callMethod(Instant.class, "now")
                 .check(CLASSES);
+    }
+
+    /** B528: otherwise stored and parsed text has the digits and case rules of the host's locale, also that of libraries. */
+    @Test
+    void everyProgramSetsTheDefaultLocale() {
+        assertThat(CLASSES.stream()
+                        .flatMap(type -> type.getMethods().stream())
+                        .filter(method -> method.getName().equals("main")))
+                .isNotEmpty()
+                .allSatisfy(main -> assertThat(main.getMethodCallsFromSelf())
+                        .as("calls of %s", main.getFullName())
+                        .anyMatch(call -> call.getTarget()
+                                .getFullName()
+                                .equals("java.util.Locale.setDefault(java.util.Locale)")));
     }
 
     private static String[] toPackages(String modules) {

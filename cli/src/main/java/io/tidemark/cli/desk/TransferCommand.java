@@ -3,6 +3,7 @@ package io.tidemark.cli.desk;
 import io.tidemark.protocol.Money;
 import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
@@ -48,10 +49,14 @@ abstract class TransferCommand extends ApiCommand {
     final void sendTransfer(ApiClient client, String resource, String verb) throws IOException {
         var body = new ChangeRoutes.TransferBody(transferId, Arguments.parseDecimal("AMOUNT", amount, Money.SCALE));
         String path = ApiClient.formatPath("members", member, resource);
-        JsonNode result = sendKeyedChange(client, "POST", path, "--id", Long.toString(transferId), body);
+        String key = Long.toString(transferId);
+        JsonNode result = sendKeyedChange("--id", key, () -> client.sendChange("POST", path, key, body));
         printResult(
                 result,
-                verb + " " + Money.format(body.amount()) + " for member " + member + " (transfer id " + transferId
+                (Repetitions.isRepetition(result)
+                                ? Repetitions.formatPrefix(result) + verb.toLowerCase(Locale.ROOT)
+                                : verb)
+                        + " " + Money.format(body.amount()) + " for member " + member + " (transfer id " + transferId
                         + ")");
     }
 }

@@ -63,8 +63,10 @@ final class MarksSection {
                 ownedProducts.stream().mapToInt(contracts -> contracts.length).sum());
         // No probe waits.
         Snapshots.writeBits(output, new BitSet());
+        Snapshots.writeBits(output, new BitSet());
         writeCopies(0, layout.getGroupCount());
         writeStamps();
+        writeUnsentMarks();
     }
 
     private void writeTable(List<int[]> ownedProducts) throws IOException {
@@ -85,8 +87,7 @@ final class MarksSection {
         Contract current = data.getContract(contract);
         Contract widest = isClosing ? current : calculator.getWidestTerms(contract);
         long settlement = widest.settlementPrice();
-        boolean isSettled = isClosing || events.getAnchor(contract).closedDay() < closedDay;
-        long mark = isSettled ? settlement : calculator.computeMark(contract);
+        long mark = computeMark(contract);
         long lowerLimit = Math.min(current.lowerLimit(), settlement);
         long upperLimit = Math.max(current.upperLimit(), settlement);
         Snapshots.writeLongs(output, settlement, lowerLimit, upperLimit, /* value */ mark);
@@ -96,6 +97,7 @@ final class MarksSection {
         output.writeBoolean(data.isExpired(contract));
         output.writeBoolean(/* isNew */ false);
         output.writeBoolean(/* isReportDue */ true);
+        output.writeBoolean(/* isPollPeriodic */ true);
         output.writeBoolean(/* isReportOutdated */ false);
         long low = Math.min(mark, settlement);
         long high = Math.max(mark, settlement);
@@ -119,8 +121,9 @@ final class MarksSection {
     }
 
     private void writePoller() throws IOException {
-        writeCopies(0, /* nextPollNs and polledSequenceBound */ 2);
+        writeCopies(0, /* nextPollNs, nextEarlyPollNs and polledSequenceBound */ 3);
         output.writeBoolean(/* hasHadLeader */ true);
+        Snapshots.writeBits(output, /* overdueEngines */ new BitSet());
         writeCopies(/* no unanswered poll */ Long.MIN_VALUE, layout.engineCount());
         writeCopies(STALE_TIME_NS, layout.engineCount());
         writeCopies(/* event counts */ 0, layout.engineCount());
@@ -143,6 +146,27 @@ final class MarksSection {
             output.writeInt(contract);
             output.writeLong(anchor.commandStamp());
         }
+    }
+
+    /** Writes the marks of this engine's contracts that have an anchor and another owner. */
+    private void writeUnsentMarks() throws IOException {
+        List<Integer> contracts = IntStream.range(0, data.getContractCount())
+                .filter(contract -> feed.isOwnContract(contract)
+                        && !feed.isOwnContract(events.getContracts(events.getProduct(contract))[0]))
+                .filter(contract -> !isClosing
+                        && (events.getAnchor(contract).commandStamp() > 0
+                                || events.getAnchor(contract).price()
+                                        != calculator.getWidestTerms(contract).settlementPrice()))
+                .boxed()
+                .toList();
+        Snapshots.writeEach(output, contracts, contract -> {
+            output.writeInt(contract);
+            output.writeLong(computeMark(contract));
+        });
+    }
+
+    private long computeMark(int contract) {
+        return isClosing ? data.getContract(contract).settlementPrice() : calculator.computeMark(contract);
     }
 
     private void writePrices(boolean isLead, long... markRangeAndBounds) throws IOException {
