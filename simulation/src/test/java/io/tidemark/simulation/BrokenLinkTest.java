@@ -106,6 +106,9 @@ class BrokenLinkTest extends ScriptedTest {
         SimulatedRequest.NewOrder otherOrder = createBuy(1, 3, "100");
         assertSucceeds(close, otherOrder, createCancel(otherOrder));
 
+        // The review that the first price set has scheduled must be over.
+        runForMs(500);
+
         // 500 ms after this mark, the reserve grows from 700 to 994.
         exchange.sendRequest(createMark("142"));
         runForMs(490);

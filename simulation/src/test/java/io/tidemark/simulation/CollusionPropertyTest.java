@@ -36,6 +36,9 @@ class CollusionPropertyTest {
     private static final int LIMIT_DISTANCE = 30;
     private static final Duration MARK_DELAY = Duration.ofMillis(250);
 
+    /** Exceeds the time in which a resting order changes a spread, so that no mark moves during the withdrawals. */
+    private static final Duration SPREAD_DELAY = Duration.ofMillis(1_600);
+
     private SimulatedExchange exchange;
     private SplittableRandom random;
     private long netDeposits = MEMBER_COUNT * OPENING_EQUITY;
@@ -60,6 +63,7 @@ class CollusionPropertyTest {
             executeRoundTrip();
             for (int step = 0; step < STEPS_PER_DAY; step++) {
                 performRandomAction();
+                exchange.runFor(SPREAD_DELAY);
                 IntStream.range(0, MEMBER_COUNT).forEach(this::withdrawAll);
             }
             settleDay();

@@ -1,16 +1,16 @@
 package io.tidemark.simulation;
 
-import io.tidemark.protocol.admin.Command;
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.Product;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.margin.Bounds;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.Product;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -186,7 +186,8 @@ class DelayedChannelPropertyTest {
     /** A withdrawal would otherwise value the positions at the prices of the member's far closes. */
     private void confirmMarks() {
         if (hasLosses) {
-            exchange.executeRequest(new SimulatedRequest.OperatorCommand("confirm-" + ++lastId, new Command.ConfirmMarks(null)));
+            exchange.executeRequest(
+                    new SimulatedRequest.OperatorCommand("confirm-" + ++lastId, new Command.ConfirmMarks(null)));
             exchange.waitUntilQuiescent();
         }
     }
@@ -310,7 +311,15 @@ class DelayedChannelPropertyTest {
         for (int product = 0; product < PRODUCT_COUNT; product++) {
             String name = "P" + product;
             // No order or trade has this many lots, so the marks stay constant.
-            builder.addProduct(new Product(name, 1_000, CALENDAR_CHARGE, 10_000_000, 10_000_000, Bounds.MAX_ORDER_QUANTITY, Product.NO_LEAD, Bounds.MAX_MARK_VOLUME));
+            builder.addProduct(new Product(
+                    name,
+                    1_000,
+                    CALENDAR_CHARGE,
+                    10_000_000,
+                    10_000_000,
+                    Bounds.MAX_ORDER_QUANTITY,
+                    Product.NO_LEAD,
+                    Bounds.MAX_MARK_VOLUME));
             for (int month = 0; month < monthCount; month++) {
                 builder.addContract(name + "M" + month, name, month % 2, "10", "1", "100", "80", "120", "0", 1);
             }

@@ -1,10 +1,10 @@
 package io.tidemark.simulation;
 
-import io.tidemark.margin.Product;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.Product;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.admin.Command;
@@ -200,7 +200,8 @@ class LateMarginTermsTest {
     private static Exchange createExchange(int otherAccountCount, int memberIndex) {
         int contractCount = 10;
         // The resting close has too few lots to move the mark.
-        ReferenceDataBuilder builder = ReferenceData.builder().addProduct(new Product("P", 1_000, 0, 1_000_000, 1_000_000, 1_000_000, Product.NO_LEAD, 500));
+        ReferenceDataBuilder builder = ReferenceData.builder()
+                .addProduct(new Product("P", 1_000, 0, 1_000_000, 1_000_000, 1_000_000, Product.NO_LEAD, 500));
         for (int contract = 0; contract < contractCount; contract++) {
             builder.addContract("X" + contract, "P", contract % 2, "10", "0.01", "100", "50", "150", "0", 1);
         }

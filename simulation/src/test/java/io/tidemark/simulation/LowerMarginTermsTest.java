@@ -63,6 +63,7 @@ class LowerMarginTermsTest extends HedgedAccountTest {
         assertResponse(createBuy(1, 1, "100"), Reason.INSUFFICIENT_FUNDS);
         healFaults();
 
+        assertSucceeds(createCommand(new Command.ConfirmMarks(null)));
         assertWithdrawable("2500");
     }
 

@@ -10,7 +10,6 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Both legs of a spread fall just after their engine has published marks. The equity falls by 500, and the close reserve by more. */
 class ShortfallMarksTest extends ScriptedTest {
@@ -43,10 +42,7 @@ class ShortfallMarksTest extends ScriptedTest {
     private void assertOrdersSurviveFall(int orderAccount, boolean isEngineBusy) {
         var close = createOrder(0, LONG_LEG, Side.SELL, Effect.CLOSE, 100, "110");
         var order = createOrder(orderAccount, ORDERED_CONTRACT, Side.BUY, Effect.OPEN, 100, "100");
-        assertSucceeds(
-                close,
-                order,
-                createOrder(SELLER, UNRELATED_CONTRACT, Side.SELL, Effect.OPEN, 1, "100"));
+        assertSucceeds(close, order, createOrder(SELLER, UNRELATED_CONTRACT, Side.SELL, Effect.OPEN, 1, "100"));
         runForMs(1_000);
         // These offers rest too briefly to move the marks.
         assertSucceeds(

@@ -92,6 +92,13 @@ final class CheckedCluster {
         deliverMessages();
     }
 
+    /** Advances the clock to the next deadline of {@code group}, and applies its timer entry. */
+    void runTimer(int group) {
+        nowNs = Math.max(nowNs, groups.get(group).getNextDeadlineNs());
+        applyEntry(groups.get(group), () -> {});
+        deliverMessages();
+    }
+
     GroupChecker getGroup(int group) {
         return groups.get(group);
     }

@@ -59,6 +59,7 @@ class ClusterCheckerTest {
     @Test
     void detectsALedgerThatLendsTheSameFundsTwice() {
         cluster.sendOrder(1, Side.BUY, 10);
+        cluster.runTimer(LEDGER);
 
         assertViolation(AuditedPromise.MARGIN_WITHIN_EQUITY, "exceed the recorded equity of 1000.00", () -> {
             cluster.injectHiddenMessage(1, LEDGER, encodeReturn(FUNDS, Money.parse("100")));
