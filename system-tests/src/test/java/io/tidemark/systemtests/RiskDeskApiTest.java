@@ -120,6 +120,9 @@ class RiskDeskApiTest {
             400 | PUT  | /contracts/X1/mark         | ""                                   | body
             422 | PUT  | /contracts/X1/mark         | {'price':'100.5'}                    | tick_size
             422 | PUT  | /contracts/X1/mark         | {'price':'10'}                       | allow_outside_limits
+            422 | POST | /leads                     | {'contract':'X'}                     | unknown contract
+            422 | PUT  | /products/X/mark-volume    | {'lots':2001}                        | mark_volume
+            422 | POST | /mark-confirmations        | {'product':'X1'}                     | unknown product
             422 | POST | /settlements/dry-run       | {'trading_day':7}                    | trading_day
             422 | PUT  | /products/X/margin-rate    | {'margin_rate':'7'}                  | margin_rate
             400 | PUT  | /kill-switches/desk/FIRST  | {'engaged':true}                     | scope

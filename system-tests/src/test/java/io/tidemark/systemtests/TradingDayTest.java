@@ -61,6 +61,7 @@ class TradingDayTest {
         coverTheMarginCall();
         haltAndWidenTheLimits();
         tightenControls();
+        designateTheLead();
         useTheKillSwitchAcrossAFailover();
         addMemberAndAccount();
         settleTheDay();
@@ -113,6 +114,15 @@ class TradingDayTest {
         waitForDeposit();
         assertThat(readFigures("margin_call")).containsOnly("0.00");
         buyLots(1, 93, "150=0");
+    }
+
+    private void designateTheLead() {
+        assertThat(runDesk("leads")).containsPattern("X +X1 +false +false +20");
+        runDesk("lead", "X1");
+        runDesk("mark-volume", "X", 50);
+        assertThat(runDesk("leads")).containsPattern("X +X1 +true +false +50");
+        assertThat(runDesk("confirm-marks")).contains("all products");
+        assertThat(runDesk("confirm-marks", "X")).contains("product X");
     }
 
     private void haltAndWidenTheLimits() throws Exception {
@@ -202,7 +212,7 @@ class TradingDayTest {
         }
         expectMakerEvent(EventType.FILLED, Reason.NONE);
         runDesk("withdraw", "MAKER", 600);
-        // Two lots at 90 move the average by less than a tick, so the mark is still 94.
+        // Two lots at 90 are less than the mark volume, so the mark is still 94.
         assertThat(readFigures("marked_equity")).containsExactly("2640.00", "49920.00", "1040.00");
     }
 
