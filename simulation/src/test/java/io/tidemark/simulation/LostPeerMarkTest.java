@@ -54,7 +54,7 @@ class LostPeerMarkTest extends ScriptedTest {
 
     /** Publishes a trade at 100, which moves no mark. */
     private void openChannelBetweenEngines() {
-        assertSucceeds(createBuy(COUNTERPARTY, 1, "100"), createSell(SELLER, 1, "100"));
+        assertSucceeds(createBuy(COUNTERPARTY, 1, "100"), createSell(0, 1, "100"));
         runForMs(1_000);
     }
 
