@@ -249,9 +249,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     @Override
     public void onUpgrade(int sourceVersion) {
-        if (sourceVersion < 4) {
-            marks.onUpgrade();
-        }
+        marks.onUpgrade(sourceVersion);
     }
 
     @Override

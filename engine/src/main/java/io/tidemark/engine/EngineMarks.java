@@ -36,6 +36,9 @@ final class EngineMarks {
     /** The {@code closedDay} of a mark from shard 0, whose channel orders it among the settlements. */
     static final int CURRENT_DAY = -1;
 
+    private static final int NO_UPGRADE = -1;
+    private static final int FIRST_VERSION_WITH_OPEN_INTERESTS = 4;
+
     final MarkReporter reporter;
 
     private final int engine;
@@ -52,7 +55,7 @@ final class EngineMarks {
     private int closedDay;
 
     /** Set only between the restore of an upgrade and the entry that follows it at once, so it is not in snapshots. */
-    private boolean isUpgraded;
+    private int upgradedVersion = NO_UPGRADE;
 
     // Of the current entry.
     private long nowNs;
@@ -83,21 +86,16 @@ final class EngineMarks {
         setReferenceData(referenceData);
     }
 
-    void onUpgrade() {
-        isUpgraded = true;
+    void onUpgrade(int sourceVersion) {
+        upgradedVersion = sourceVersion;
     }
 
     void beginEntry(long logTimeNs, long wallTimeUs) {
         nowNs = logTimeNs;
         omittedNs = PriceProbes.MAX_AGE_NS;
         publisher.beginEntry(wallTimeUs);
-        if (isUpgraded) {
-            isUpgraded = false;
-            reporter.discardOrders();
-            reporter.recountOpenInterests();
-            previousMarks.sendUnsentMarks(closedDay, this::getOwnerGroup, writer);
-            table.measureSpreads();
-            publisher.publishChanges(closedDay, /* isFromOperator= */ false);
+        if (upgradedVersion != NO_UPGRADE) {
+            completeUpgrade();
         }
     }
 
@@ -230,6 +228,18 @@ final class EngineMarks {
         probes.readSnapshot(input);
         previousMarks.readSnapshot(input);
         earlyMessages.readSnapshot(input);
+    }
+
+    /** Resting orders are no evidence, because they may precede an operator's mark. */
+    private void completeUpgrade() {
+        if (upgradedVersion < FIRST_VERSION_WITH_OPEN_INTERESTS) {
+            reporter.recountOpenInterests();
+        }
+        upgradedVersion = NO_UPGRADE;
+        reporter.discardOrders();
+        previousMarks.sendUnsentMarks(closedDay, this::getOwnerGroup, writer);
+        table.measureSpreads();
+        publisher.publishChanges(closedDay, /* isFromOperator= */ false);
     }
 
     private void setReferenceData(ReferenceData data) {

@@ -5,8 +5,11 @@ import static io.tidemark.ledger.MarkFixture.createMark;
 import static io.tidemark.ledger.MarkFixture.createProductMark;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Operators' marks apply in the order of their commands, whichever engine is delayed. */
@@ -25,7 +28,7 @@ class MarkOrderTest {
     }
 
     @Test
-    void delayedProductMarkYieldsToALaterMarkAtTheEngine() {
+    void delayedProductMarkTakesALaterMarkAtTheEngineNoFurtherThanItsLimit() {
         isolateEngine(0);
         market.exchange.executeCommand(createProductMark("FRONT", "99"));
         market.exchange.setMark("BACK", "80");
@@ -72,6 +75,49 @@ class MarkOrderTest {
         assertThat(market.exchange.getChange(key).status()).isEqualTo(Change.Status.COMPLETED);
         assertThat(market.cluster.getLedger(0).getTradingDay()).isEqualTo(2);
         market.assertMarks("100", "100", "95", "90");
+    }
+
+    @Test
+    void markAtAnEngineThatReachesTheOwnerAfterTheSettlementIsDropped() {
+        market.cluster.cutChannel(market.cluster.layout.getEngineGroup(1), market.cluster.layout.getEngineGroup(0));
+        market.exchange.setMark("BACK", "90");
+        market.completeCommand(Command.Settle.createAtMarks());
+
+        market.healChannels();
+
+        market.assertMarks("100", "100", "100");
+    }
+
+    @Test
+    void markAtAnEngineThatOvertakesTheOwnersSettlementFollowsIt() {
+        int shardGroup = market.cluster.layout.getShardGroup(0);
+        market.exchange.sendCommand(Command.Settle.createAtMarks());
+        // The probe and its responses take two steps.
+        market.cluster.runStep();
+        market.cluster.cutChannel(shardGroup, market.cluster.layout.getEngineGroup(0));
+        market.cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        market.exchange.setMark("BACK", "90");
+
+        market.healChannels();
+
+        assertThat(market.cluster.getLedger(0).getTradingDay()).isEqualTo(2);
+        market.assertMarks("100", "100", "90");
+    }
+
+    @Test
+    void priceSetOfMoreContractsThanAMessageHoldsMovesAll() {
+        List<Command.NewContract> rows = IntStream.range(0, 1_500)
+                .mapToObj(index -> ((Command.AddListings) createListing("NEW" + index, index % 2))
+                        .contracts()
+                        .get(0))
+                .toList();
+        for (int start = 0; start < rows.size(); start += 100) {
+            market.completeCommand(new Command.AddListings(List.of(), rows.subList(start, start + 100), List.of()));
+        }
+
+        market.openLots("FRONT", 20, "93");
+
+        assertThat(market.listMarks()).hasSize(1_503).containsOnly(Prices.parse("93"));
     }
 
     private void isolateEngine(int engine) {
