@@ -64,7 +64,21 @@ class AllocationPolicyTest {
 
         assertThat(trial.countFalseRejects().getTotal().falseRejectCount()).isZero();
         assertThat(events).noneMatch(event -> event.reason() == Reason.INSUFFICIENT_POSITION);
-        assertThat(trial.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
+        assertThat(trial.getCounts().getRequestsPerThousandOrders())
+                .isLessThan(scenario == Scenario.ORDINARY ? 11 : 10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B540: marks that follow each trade add 5% to the requests",
+            withExceptions = AssertionError.class)
+    void hedgedMarketMakersCauseUnderOneRequestInAHundredOrders() {
+        for (int seed = 1; seed <= 12; seed++) {
+            PolicyTrial trial = runTrial(
+                    createOptions(Scenario.ORDINARY).hedgesMarketMakers(true).seed(seed), COMMIT_TIME);
+
+            assertThat(trial.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
+        }
     }
 
     @Test
@@ -128,13 +142,7 @@ class AllocationPolicyTest {
 
     @Test
     void marketMakerBeyondItsCreditGetsPromptTrueRejects() {
-        // Seven members include only one market maker.
-        PolicyTrial trial = runTrial(
-                createOptions(Scenario.MARKET_MAKER_DRAIN)
-                        .utilizationPercent(150)
-                        .memberCount(7)
-                        .limitRoomOrders(16),
-                COMMIT_TIME);
+        PolicyTrial trial = runTrialBeyondCredit(/* seed= */ 1);
 
         assertThat(events)
                 .filteredOn(event -> event.type() == HistoryType.REJECTED)
@@ -142,7 +150,17 @@ class AllocationPolicyTest {
                 .hasSizeGreaterThan(500)
                 .containsOnly(Reason.INSUFFICIENT_FUNDS);
         // A growing queue reaches 500 ms, the shortest lifetime of a quote.
-        assertThat(trial.getResponseLatency(100)).isLessThan(Duration.ofMillis(200));
+        assertThat(trial.getResponseLatency(100)).isLessThan(Duration.ofMillis(400));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B541: the slowest response takes 140 to 350 ms, depending on the seed",
+            withExceptions = AssertionError.class)
+    void marketMakerBeyondItsCreditGetsEveryResponseWithin200Milliseconds() {
+        for (int seed = 1; seed <= 12; seed++) {
+            assertThat(runTrialBeyondCredit(seed).getResponseLatency(100)).isLessThan(Duration.ofMillis(200));
+        }
     }
 
     @Test
@@ -190,12 +208,16 @@ class AllocationPolicyTest {
                 .utilizationPercent(80)
                 .gatewayCount(16)
                 .quoteLifetime(Duration.ofMillis(200));
-        Workload workload = WorkloadGenerator.generate(options.build());
-        PolicyTrial trial = PolicyTrial.runTrial(workload, SLOW_COMMIT_TIME, events::add);
+        // Any further message redraws the result of one seed.
+        for (int seed = 1; seed <= 5; seed++) {
+            events.clear();
+            Workload workload = WorkloadGenerator.generate(options.seed(seed).build());
+            PolicyTrial trial = PolicyTrial.runTrial(workload, SLOW_COMMIT_TIME, events::add);
 
-        assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
-                .isEqualTo(countBlockedReplaces(workload))
-                .isLessThanOrEqualTo(1);
+            assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
+                    .isEqualTo(countBlockedReplaces(workload))
+                    .isLessThanOrEqualTo(1);
+        }
     }
 
     @Test
@@ -277,6 +299,17 @@ class AllocationPolicyTest {
                 .mapToLong(tape::getOrderId)
                 .max()
                 .orElseThrow();
+    }
+
+    /** Seven members include only one market maker. */
+    private PolicyTrial runTrialBeyondCredit(int seed) {
+        return runTrial(
+                createOptions(Scenario.MARKET_MAKER_DRAIN)
+                        .utilizationPercent(150)
+                        .memberCount(7)
+                        .limitRoomOrders(16)
+                        .seed(seed),
+                COMMIT_TIME);
     }
 
     private PolicyTrial runTrial(WorkloadOptions.Builder options, CommitTimes commitTime) {
