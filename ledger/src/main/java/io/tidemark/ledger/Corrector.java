@@ -23,9 +23,14 @@ import org.jspecify.annotations.Nullable;
  * replicas stop at the same account. The measurements are in {@code journal/corrections.md}.
  */
 final class Corrector {
-    /** About 1 ms of work. A periodic pass, which nothing waits for, uses no larger slices. */
-    static final int MIN_SLICE_COST = 16_000;
+    /** About 0.2 ms of work. A periodic pass, which nothing waits for, starts with slices of this cost. */
+    static final int PERIODIC_SLICE_COST = 3_200;
 
+    /** Its slices grow by as much after each such interval, so that slow commits do not make it urgent. */
+    private static final long SLICE_GROWTH_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    // Of an urgent pass.
+    static final int MIN_SLICE_COST = 16_000;
     static final int MAX_SLICE_COST = 80_000;
 
     /**
@@ -178,7 +183,9 @@ final class Corrector {
             startPass();
         }
         isUrgent |= isPassRunning && shard.getNowNs() - passStartNs > MAX_PERIODIC_DURATION_NS;
-        long budget = isUrgent ? urgentSliceCost : MIN_SLICE_COST;
+        long budget = isUrgent
+                ? urgentSliceCost
+                : PERIODIC_SLICE_COST * (1 + (shard.getNowNs() - passStartNs) / SLICE_GROWTH_INTERVAL_NS);
         while (budget > 0 && hasWork()) {
             if (revaluation == null) {
                 revaluation = new Revaluation(members, queue.removeFirst(), marks.getValuation());

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
  * committed when the probe was sent, so it also exposes a backlog, which a heartbeat would not.
  */
 final class FeedMonitor {
-    /** While an engine is stale, the gateways are asked for their credit on it at this interval. */
+    /** While a feed is stale, the holds are recomputed and the gateways asked for their credit on it at this interval. */
     static final long EXPOSURE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     final PriceProbes probes;
@@ -82,12 +82,12 @@ final class FeedMonitor {
         return staleContracts;
     }
 
-    /** Sends the periodic probes, and returns whether a feed became stale or current, or an engine stays stale for another interval. */
+    /** Sends the periodic probes, and returns whether a feed became stale or current, or stays stale for another interval. */
     boolean reviewFeeds() {
         probes.endEntry();
         long nowNs = shard.getNowNs();
         boolean isChanged = nowNs >= nextReviewNs && updateStaleSets();
-        if (isChanged || (!staleEngines.isEmpty() && nowNs >= nextExposureNs)) {
+        if (isChanged || (hasStaleFeed() && nowNs >= nextExposureNs)) {
             nextExposureNs = nowNs + EXPOSURE_INTERVAL_NS;
             return true;
         }
@@ -97,7 +97,7 @@ final class FeedMonitor {
     long getNextDeadlineNs() {
         return Math.min(
                 Math.min(probes.getNextDeadlineNs(), nextReviewNs),
-                staleEngines.isEmpty() ? StateMachine.NO_DEADLINE : nextExposureNs);
+                hasStaleFeed() ? nextExposureNs : StateMachine.NO_DEADLINE);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {

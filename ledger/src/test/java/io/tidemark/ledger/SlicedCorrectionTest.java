@@ -59,6 +59,20 @@ class SlicedCorrectionTest {
     }
 
     @Test
+    void periodicPassStartsWithSmallSlices() {
+        exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 10_000_00);
+        exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 20, "100.5");
+        exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 20, "100.5");
+
+        for (int step = 0; step < 200 && exchange.getCounter(0, LedgerCounter.RECOMPUTED_ACCOUNTS_TOTAL) < 10; step++) {
+            cluster.runFor(Duration.ofNanos(TestCluster.STEP_NS));
+        }
+
+        assertThat(exchange.getCounter(0, LedgerCounter.RECOMPUTED_ACCOUNTS_TOTAL))
+                .isBetween(10L, (long) Corrector.PERIODIC_SLICE_COST);
+    }
+
+    @Test
     void fillAboveAStaleMarkCausesNoMarginCallAndTheNextPassFollowsWithinTheCycle() {
         exchange.sendTransfer(0, 1, TransferType.DEPOSIT, 49_000_00);
         exchange.sendMark("X1", "99");

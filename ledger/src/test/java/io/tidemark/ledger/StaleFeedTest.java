@@ -97,6 +97,20 @@ class StaleFeedTest {
     }
 
     @Test
+    void holdOfAStaleContractFollowsWiderLimits() {
+        exchange.executeTrade("S1", "X2", Side.BUY, 1, "100");
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        exchange.executeCommand(new Command.SetPriceLimits(
+                List.of(new Command.PriceLimits("X2", Prices.parse("20"), Prices.parse("150")))));
+        cluster.runFor(Duration.ofNanos(FeedMonitor.EXPOSURE_INTERVAL_NS));
+
+        assertThat(buyHealthyContract(2)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyHealthyContract(1)).isEqualTo("accepted");
+    }
+
+    @Test
     void creditOnASilentEngineCountsAtTheWidestLimitsOfTheDay() {
         exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 1, "100");
         exchange.executeCommand(new Command.SetPriceLimits(
