@@ -154,9 +154,9 @@ class FundsTest {
 
         cluster.runFor(Duration.ofSeconds(60));
 
-        // Twice a second, one entry sends the probes and one applies each engine's response. The owner's waits for a
-        // poll.
-        assertThat(cluster.getEntryCount(cluster.layout.getShardGroup(0))).isEqualTo(entryCount + 30 + 6 * 60);
+        // Twice a second, one entry sends the probes and one applies the responses. The owner's can wait for a poll.
+        assertThat(cluster.getEntryCount(cluster.layout.getShardGroup(0)))
+                .isBetween(entryCount + 30 + 4 * 60, entryCount + 30 + 6 * 60);
         assertThat(exchange.getCounter(0, LedgerCounter.CORRECTION_PASSES_TOTAL))
                 .isEqualTo(passCount);
     }

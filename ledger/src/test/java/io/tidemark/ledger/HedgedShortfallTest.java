@@ -38,8 +38,8 @@ class HedgedShortfallTest {
         exchange.setMark("X1", "95");
 
         cluster.healChannels();
-        // The shard waits for the next poll.
-        cluster.runFor(Duration.ofMillis(120));
+        // The shard waits for a poll, and early ones are 25 ms apart.
+        cluster.runFor(Duration.ofMillis(50));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled shortfall");
     }

@@ -79,7 +79,7 @@ class SlicedCorrectionTest {
         cluster.runFor(Duration.ofMillis(10));
         exchange.sendOrder("L", "X1", Side.SELL, Effect.OPEN, 500, "100");
         long orderId = exchange.sendOrder("S1", "X1", Side.BUY, Effect.OPEN, 500, "100");
-        cluster.runFor(Duration.ofMillis(130));
+        cluster.runFor(Duration.ofMillis(30));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
         assertThat(exchange.getFunds("WIDE").requirement())
@@ -108,7 +108,7 @@ class SlicedCorrectionTest {
                 .isEqualTo(1_000_00);
 
         cluster.healChannels();
-        cluster.runFor(Duration.ofMillis(120));
+        cluster.runFor(Duration.ofMillis(20));
 
         assertThat(exchange.transferOutcomes)
                 .extracting(TestExchange.TransferOutcome::reason)

@@ -101,7 +101,7 @@ class TransferTest {
 
         cluster.runFor(Duration.ofMillis(9_900));
         assertThat(takeResults()).isEmpty();
-        cluster.runFor(Duration.ofMillis(300));
+        cluster.runFor(Duration.ofMillis(200));
         assertThat(takeResults()).containsExactly(Reason.NONE);
     }
 
