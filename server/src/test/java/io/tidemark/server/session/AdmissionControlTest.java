@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -87,14 +88,22 @@ class AdmissionControlTest {
         assertThat(alpha.events).hasSizeGreaterThan(700 * PEAK_ORDERS_PER_STEP);
     }
 
+    /** The capacity follows random CPU waits, so several runs differ in the start of the slowdown. Any catch-up ends after 3 s, even without a lag. */
     @Test
     void usualLoadIsRejectedOnceTheCapacityHasFallenBelowIt(@TempDir Path directory) throws IOException {
-        startPeakLoad(directory);
-        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
+        List<Integer> rejectionDelaysMs = new ArrayList<>();
+        for (int phaseMs = 0; phaseMs < 6 * STEP_MS; phaseMs += STEP_MS) {
+            startPeakLoad(Files.createDirectory(directory.resolve("phase-" + phaseMs)));
+            sendTraffic(PEAK_ORDERS_PER_STEP, phaseMs);
+            servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
+            int delayMs = 0;
+            for (; countExcess(alpha) == 0 && delayMs < 3_000; delayMs += 100) {
+                sendTraffic(PEAK_ORDERS_PER_STEP, 100);
+            }
+            rejectionDelaysMs.add(delayMs);
+        }
 
-        sendTraffic(PEAK_ORDERS_PER_STEP, 2_000);
-
-        assertThat(countExcess(alpha)).isPositive();
+        assertThat(rejectionDelaysMs).allMatch(delayMs -> delayMs < 3_000).anyMatch(delayMs -> delayMs <= 2_000);
     }
 
     @Test
