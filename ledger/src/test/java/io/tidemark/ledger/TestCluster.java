@@ -49,6 +49,7 @@ final class TestCluster {
         final Queue<byte[]> messages = new ArrayDeque<>();
         boolean isCut;
         long sentCount;
+        long acknowledgedCount;
 
         long unacknowledgedSinceNs = Long.MAX_VALUE;
 
@@ -264,6 +265,7 @@ final class TestCluster {
                     }
                     channel.messages.clear();
                     Channel acknowledged = channels[target][source];
+                    acknowledged.acknowledgedCount = acknowledged.sentCount - acknowledged.messages.size();
                     if (acknowledged.messages.isEmpty()) {
                         if (!acknowledged.isResponsive(nowNs)) {
                             // Responsiveness is replicated state, so the acknowledgement that restores it is part of an
@@ -320,6 +322,16 @@ final class TestCluster {
         @Override
         public boolean isResponsive(int group) {
             return channels[source][group].isResponsive(nowNs);
+        }
+
+        @Override
+        public long getSentPosition(int group) {
+            return channels[source][group].sentCount;
+        }
+
+        @Override
+        public long getAcknowledgedPosition(int group) {
+            return channels[source][group].acknowledgedCount;
         }
 
         @Override
