@@ -1,10 +1,10 @@
 package io.tidemark.ledger;
 
-import io.tidemark.margin.Anchor;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
@@ -12,11 +12,11 @@ import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
-import io.tidemark.protocol.wire.CommandMarkDecoder;
+import io.tidemark.protocol.wire.ConfirmMarksDecoder;
 import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
-import io.tidemark.protocol.wire.MarkAnchorDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -34,7 +34,6 @@ final class ChangeReceiver {
 
     private final Shard shard;
     private final Marks marks;
-    private final CommandedMarks commandedMarks;
     private final Members members;
     private final Corrector corrector;
     private final PositionLimits limits;
@@ -50,7 +49,6 @@ final class ChangeReceiver {
     ChangeReceiver(
             Shard shard,
             Marks marks,
-            CommandedMarks commandedMarks,
             Members members,
             Corrector corrector,
             PositionLimits limits,
@@ -61,7 +59,6 @@ final class ChangeReceiver {
         this.termsCredits = termsCredits;
         this.shard = shard;
         this.marks = marks;
-        this.commandedMarks = commandedMarks;
         this.members = members;
         this.corrector = corrector;
         this.limits = limits;
@@ -79,20 +76,16 @@ final class ChangeReceiver {
                     monitor.onMarginTermsChange(previousData);
                     termsCredits.onMarginTermsChange(ExchangeSettings.decodeChangeNumber(buffer, offset), previousData);
                 }
+                marks.adoptReferenceData();
                 if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
-                    corrector.onListing(settlement.getTradingDay() - 1);
+                    corrector.onListing();
                 }
-                int limitVersion = ExchangeSettings.decodeLimitVersion(buffer, offset);
-                updates.forEach(update -> onReferenceUpdate(update, limitVersion));
+                updates.forEach(this::onReferenceUpdate);
                 members.adoptReferenceData();
             }
-            case MarkAnchorDecoder.TEMPLATE_ID -> {
-                MarkAnchorDecoder anchor = Messages.wrapDecoder(new MarkAnchorDecoder(), buffer, offset);
-                marks.setListingAnchor(anchor.contract(), Anchor.fromMessage(anchor));
-                corrector.requestPass();
+            case OperatorMarkDecoder.TEMPLATE_ID, ConfirmMarksDecoder.TEMPLATE_ID -> {
+                // The engines' price sets and confirmations have their effect.
             }
-            case CommandMarkDecoder.TEMPLATE_ID ->
-                commandedMarks.addCommand(Messages.wrapDecoder(new CommandMarkDecoder(), buffer, offset));
             case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
@@ -109,7 +102,9 @@ final class ChangeReceiver {
             case ChangeEndDecoder.TEMPLATE_ID ->
                 onChangeEnd(Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)
                         .changeNumber());
-            default -> throw Invariant.createViolation("a shard cannot handle template " + templateId);
+            default ->
+                Invariant.check(
+                        RetiredMessages.isRetired(templateId), "a shard knows the message template", templateId);
         }
     }
 
@@ -153,14 +148,9 @@ final class ChangeReceiver {
         });
     }
 
-    private void onReferenceUpdate(ReferenceUpdate update, int limitVersion) {
+    private void onReferenceUpdate(ReferenceUpdate update) {
         if (update.setsMarginTerms()) {
             corrector.onMarginRateChange();
-        } else if (update instanceof ReferenceUpdate.SetPriceLimits priceLimits) {
-            int contract = shard.getReferenceData().requireContract(priceLimits.contract());
-            marks.onPriceLimits(contract, priceLimits.lowerLimit(), priceLimits.upperLimit(), limitVersion);
-            // Trades under the new limits may have arrived first.
-            corrector.onTrades(marks.getProduct(contract));
         } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
             changedResources.addAll(limits.applyDefault(defaultLimit));
         } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {

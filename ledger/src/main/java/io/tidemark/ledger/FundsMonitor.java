@@ -1,14 +1,12 @@
 package io.tidemark.ledger;
 
 import io.tidemark.escrow.Pool;
-import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusEncoder;
-import io.tidemark.protocol.wire.MarkPublicationRequestEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -31,7 +29,7 @@ final class FundsMonitor {
     /** Whether a gateway's report arrived in this entry. */
     private boolean hasNewReport;
 
-    /** The members whose figures changed in this entry, and those in one of the two maps. */
+    /** The members whose figures changed in this entry, and those in one of the maps by member. */
     private final BitSet membersToReview = new BitSet();
 
     /** The members whose requirement is computed in this entry, even if their pools have no deficit. */
@@ -39,7 +37,10 @@ final class FundsMonitor {
 
     private final BitSet membersInMarginCall = new BitSet();
 
-    /** By member, the version of the marks at which a margin call must be confirmed. */
+    /** By member, the time of its last losing fill before a margin call, which the polls behind its marks must follow. */
+    private final Map<Integer, Long> unpolledMarginCalls = new TreeMap<>();
+
+    /** By member, the version of the marks at which a margin call must be confirmed once those polls have arrived. */
     private final Map<Integer, Long> unconfirmedMarginCalls = new TreeMap<>();
 
     private final Map<Integer, Shortfall> shortfalls = new TreeMap<>();
@@ -125,7 +126,7 @@ final class FundsMonitor {
         }
         isNewInterval |= hasNewReport;
         hasNewReport = false;
-        if (!isNewInterval && feeds.getStaleCount() == 0) {
+        if (!isNewInterval && feeds.getStaleEngines().isEmpty()) {
             return;
         }
         for (LedgerMember member : members.listMembers()) {
@@ -138,33 +139,25 @@ final class FundsMonitor {
     }
 
     boolean hasStaleFeed(LedgerMember member) {
-        return feeds.getStaleCount() > 0 && selectEngines(member).stream().anyMatch(feeds::isStale);
+        return feeds.hasStaleFeed()
+                && (listContracts(member).intersects(feeds.getStaleContracts())
+                        || (hasLentCredit(member) && !feeds.getStaleEngines().isEmpty()));
     }
 
-    /** Returns whether the engines that affect the member are current as of {@code timeNs}, and probes the others. */
+    /** Returns whether the fills and prices that affect the member are current as of {@code timeNs}, and probes for the others. */
     boolean requireCurrentFeeds(LedgerMember member, long timeNs) {
-        boolean areCurrent = true;
-        for (int engine : selectEngines(member).stream().toArray()) {
-            areCurrent &= feeds.requireCurrent(engine, timeNs);
+        boolean areCurrent = requireContracts(listContracts(member), timeNs);
+        for (int engine = 0; hasLentCredit(member) && engine < shard.layout.engineCount(); engine++) {
+            areCurrent &= feeds.requireFills(engine, timeNs);
         }
         return areCurrent;
     }
 
-    /** Like {@link #requireCurrentFeeds} for the engines of the member's products, but waits for no stale feed. */
+    /** Like {@link #requireCurrentFeeds} for the member's contracts alone, but waits for no stale one. */
     boolean requireCurrentMarks(LedgerMember member, long timeNs) {
-        boolean areCurrent = true;
-        for (int engine : selectHeldEngines(member).stream().toArray()) {
-            areCurrent &= feeds.isStale(engine) || feeds.requireCurrent(engine, timeNs);
-        }
-        return areCurrent;
-    }
-
-    /** Has the gateways get the marks that resize the member's close reserves. An engine may have sent a large move only to the shards. */
-    void requestMarkPublication(LedgerMember member) {
-        selectHeldEngines(member).stream()
-                .map(shard.layout::getEngineGroup)
-                .filter(shard.outbox::isResponsive)
-                .forEach(group -> shard.writer.send(group, shard.writer.begin(new MarkPublicationRequestEncoder())));
+        BitSet contracts = listContracts(member);
+        contracts.andNot(feeds.getStaleContracts());
+        return requireContracts(contracts, timeNs);
     }
 
     void reviewMembers(TermsCredits termsCredits) {
@@ -173,7 +166,11 @@ final class FundsMonitor {
             reviewMarginCall(member);
             reviewShortfall(member, termsCredits);
             updateUnconfirmedCredit(member);
-            membersToReview.set(index, unconfirmedMarginCalls.containsKey(index) || shortfalls.containsKey(index));
+            membersToReview.set(
+                    index,
+                    unpolledMarginCalls.containsKey(index)
+                            || unconfirmedMarginCalls.containsKey(index)
+                            || shortfalls.containsKey(index));
         }
     }
 
@@ -199,15 +196,17 @@ final class FundsMonitor {
         exposures.writeSnapshot(output);
         Snapshots.writeBits(output, membersToReview);
         Snapshots.writeBits(output, membersInMarginCall);
-        Snapshots.writeEach(output, unconfirmedMarginCalls.entrySet(), entry -> {
-            output.writeInt(entry.getKey());
-            output.writeLong(entry.getValue());
-        });
+        writeLongsByIndex(output, unconfirmedMarginCalls);
         Snapshots.writeEach(output, shortfalls.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             entry.getValue().writeSnapshot(output);
         });
-        Snapshots.writeEach(output, earlierMarginRates.entrySet(), entry -> {
+        writeLongsByIndex(output, earlierMarginRates);
+        writeLongsByIndex(output, unpolledMarginCalls);
+    }
+
+    private static void writeLongsByIndex(DataOutput output, Map<Integer, Long> values) throws IOException {
+        Snapshots.writeEach(output, values.entrySet(), entry -> {
             output.writeInt(entry.getKey());
             output.writeLong(entry.getValue());
         });
@@ -222,6 +221,7 @@ final class FundsMonitor {
                 input,
                 () -> getOrAddShortfall(members.getMember(input.readInt())).readSnapshot(input));
         Snapshots.readEach(input, () -> earlierMarginRates.put(input.readInt(), input.readLong()));
+        Snapshots.readEach(input, () -> unpolledMarginCalls.put(input.readInt(), input.readLong()));
     }
 
     /**
@@ -229,62 +229,50 @@ final class FundsMonitor {
      * feed can hide a loss, so its amount covers that loss.
      */
     private void updateHold(LedgerMember member) {
-        long staleHold = feeds.getStaleCount() == 0
-                ? 0
-                : member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member));
+        long staleHold = feeds.hasStaleFeed()
+                ? member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member))
+                : 0;
         shard.lender.setHold(shard.getFundsPool(member), Math.max(member.withdrawalHold, staleHold));
     }
 
     private long computeStaleLoss(LedgerMember member) {
-        if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds.getStaleEngines())) {
-            staleExposure =
-                    new StaleExposure(shard.getReferenceData(), feeds.getStaleEngines(), marks, earlierMarginRates);
+        if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds)) {
+            staleExposure = new StaleExposure(shard.getReferenceData(), feeds, marks, earlierMarginRates);
         }
         return staleExposure.computeLoss(member, members.getMemberPositions(), marks);
     }
 
-    /**
-     * Returns the engines of the products that the member holds. A shard sees no orders, so credit that is still lent out
-     * selects all engines.
-     */
-    private BitSet selectEngines(LedgerMember member) {
-        if (shard.getFundsPool(member).getOutstanding() == 0) {
-            return selectHeldEngines(member);
-        }
-        BitSet engines = new BitSet();
-        engines.set(0, shard.layout.engineCount());
-        return engines;
+    /** A shard sees no orders, so credit that is lent out may have filled on any engine. */
+    private boolean hasLentCredit(LedgerMember member) {
+        return shard.getFundsPool(member).getOutstanding() != 0;
     }
 
-    private BitSet selectHeldEngines(LedgerMember member) {
-        BitSet engines = new BitSet();
-        PositionStore positions = members.getMemberPositions();
-        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
-            if (positions.getEntryLongLots(member.index, entry) + positions.getEntryShortLots(member.index, entry)
-                    > 0) {
-                for (int contract :
-                        marks.getContracts(marks.getProduct(positions.getEntryContract(member.index, entry)))) {
-                    engines.set(shard.getReferenceData().getContract(contract).engine());
-                }
-            }
-        }
-        return engines;
+    private BitSet listContracts(LedgerMember member) {
+        return member.unconfirmedFills.listContracts(member.index, members.getMemberPositions(), marks);
     }
 
-    /** A fill looks like a loss at marks that are older than it, so a margin call starts only at the latest marks. */
+    private boolean requireContracts(BitSet contracts, long timeNs) {
+        boolean areCurrent = true;
+        for (int contract = contracts.nextSetBit(0); contract >= 0; contract = contracts.nextSetBit(contract + 1)) {
+            areCurrent &= feeds.requireContract(contract, timeNs);
+        }
+        return areCurrent;
+    }
+
     private void reviewMarginCall(LedgerMember member) {
         boolean isCandidate = marginCallCandidates.get(member.index)
                 || membersInMarginCall.get(member.index)
+                || unpolledMarginCalls.containsKey(member.index)
                 || unconfirmedMarginCalls.containsKey(member.index)
                 || exceedsEquity(member);
         boolean isInMarginCall = isCandidate && member.getMarginCall() > 0;
         if (isInMarginCall && !membersInMarginCall.get(member.index)) {
-            long version = unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion());
-            if (!corrector.requireVersion(member, version)) {
+            if (!confirmMarginCall(member)) {
                 return;
             }
             shard.getCounter(LedgerCounter.MARGIN_CALLS_TOTAL).increment();
         }
+        unpolledMarginCalls.remove(member.index);
         unconfirmedMarginCalls.remove(member.index);
         if (isInMarginCall != membersInMarginCall.get(member.index)) {
             membersInMarginCall.set(member.index, isInMarginCall);
@@ -296,6 +284,14 @@ final class FundsMonitor {
                 shard.writer.send(gateway, status);
             }
         }
+    }
+
+    /** A fill looks like a loss at marks that are older than it, so a margin call starts only at marks whose polls followed the fill. */
+    private boolean confirmMarginCall(LedgerMember member) {
+        long fillTimeNs = unpolledMarginCalls.computeIfAbsent(member.index, index -> member.lastLosingFillTimeNs);
+        return (unconfirmedMarginCalls.containsKey(member.index) || requireCurrentMarks(member, fillTimeNs))
+                && corrector.requireVersion(
+                        member, unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion()));
     }
 
     private void reviewShortfall(LedgerMember member, TermsCredits termsCredits) {

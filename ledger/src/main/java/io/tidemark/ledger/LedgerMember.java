@@ -27,7 +27,7 @@ final class LedgerMember {
     final ArrayList<AccountCredit> unconfirmedAccounts = new ArrayList<>();
 
     private final HedgeCredits hedgeCredits;
-    final UnconfirmedGains unconfirmedGains = new UnconfirmedGains();
+    final UnconfirmedFills unconfirmedFills = new UnconfirmedFills();
     Valuation valuation;
 
     /** What the member's oldest withdrawal withholds from grants. */
@@ -37,13 +37,16 @@ final class LedgerMember {
     long settlementGains;
 
     /**
-     * While a feed is stale, the least that the gateways have had on loan for that engine in the current probe interval. The freeze of an
+     * While a feed is stale, the least that the gateways have had on loan for that engine in the current exposure interval. The freeze of an
      * unreported fill stays on loan, so this covers all such fills before the interval, and excludes recalled idle credit.
      */
     long exposedCredit;
 
     /** The version of the marks that the figures must have before a claim is denied. */
     long denialVersion;
+
+    /** The arrival of the last fill at a worse price than the mark. */
+    long lastLosingFillTimeNs;
 
     // Of the current trading day.
     long openingCash;
@@ -106,7 +109,8 @@ final class LedgerMember {
         output.writeLong(fillCount);
         output.writeLong(withdrawalHold);
         output.writeLong(denialVersion);
-        unconfirmedGains.writeSnapshot(output);
+        output.writeLong(lastLosingFillTimeNs);
+        unconfirmedFills.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input, ReferenceData referenceData, Map<Long, Valuation> readVersions)
@@ -122,6 +126,7 @@ final class LedgerMember {
         fillCount = input.readLong();
         withdrawalHold = input.readLong();
         denialVersion = input.readLong();
-        unconfirmedGains.readSnapshot(input, referenceData.getContractCount(), valuation.version);
+        lastLosingFillTimeNs = input.readLong();
+        unconfirmedFills.readSnapshot(input);
     }
 }

@@ -75,7 +75,6 @@ final class Revaluation {
 
     void publishFigures() {
         members.addGain(member, member.valuation, target, member.profit);
-        members.updateUnconfirmedGains(member, target);
         member.margin.copyFrom(margin);
         member.valuation = target;
     }

@@ -10,6 +10,7 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -18,8 +19,17 @@ import java.util.stream.IntStream;
  * times its price. Accounts C and L carry the open interest and trade with each other. Member M has 20,000.
  */
 final class MarkFixture {
+    /** Longer than the 1 s for which a month's trades must contradict its mark, and a poll. */
+    static final Duration SPREAD_DELAY = Duration.ofMillis(1_200);
+
     final TestExchange exchange;
     final TestCluster cluster;
+
+    /** Whether each trade is followed by the time that a spread needs. */
+    private boolean awaitsSpreads;
+
+    /** Whether each trade is followed by {@link #designateLargestContract}. */
+    boolean isRolling;
 
     MarkFixture(long frontLots, long nextLots, long backLots) {
         ReferenceData data = ReferenceData.builder()
@@ -47,6 +57,20 @@ final class MarkFixture {
         cluster = exchange.cluster;
     }
 
+    /** Returns a market whose marks have followed each trade before the next. */
+    static MarkFixture createSlow(long frontLots, long nextLots, long backLots) {
+        var market = new MarkFixture(frontLots, nextLots, backLots);
+        market.awaitsSpreads = true;
+        return market;
+    }
+
+    /** Returns a slow market in which an operator rolls whenever a trade has changed the contract with the largest open interest. */
+    static MarkFixture createRolling(long frontLots, long nextLots, long backLots) {
+        MarkFixture market = createSlow(frontLots, nextLots, backLots);
+        market.isRolling = true;
+        return market;
+    }
+
     void openLots(String contract, long quantity, String price) {
         executeTrade("C", "L", contract, Effect.OPEN, quantity, price);
     }
@@ -61,6 +85,32 @@ final class MarkFixture {
         long orderId = exchange.sendOrder(buyer, contract, Side.BUY, effect, quantity, price);
         cluster.runFor(TestExchange.QUIESCENCE_DELAY);
         assertThat(exchange.getStatus(orderId)).isEqualTo("filled");
+        if (awaitsSpreads) {
+            cluster.runFor(SPREAD_DELAY.minus(TestExchange.QUIESCENCE_DELAY));
+        }
+        if (isRolling) {
+            designateLargestContract();
+        }
+    }
+
+    /** Sends both orders of a trade at once, and runs the cluster for {@code delay}. */
+    void sendTrade(String contract, long quantity, String price, Duration delay) {
+        exchange.sendOrder("L", contract, Side.SELL, Effect.OPEN, quantity, price);
+        exchange.sendOrder("C", contract, Side.BUY, Effect.OPEN, quantity, price);
+        cluster.runFor(delay);
+    }
+
+    long getOpenInterest(int contract) {
+        return cluster.getLedger(0)
+                .getLots(exchange.getReferenceData().requireAccount("L"), contract, /* longSide= */ false);
+    }
+
+    void designateLargestContract() {
+        int largest = IntStream.range(0, exchange.getReferenceData().getContractCount())
+                .reduce((first, second) -> getOpenInterest(second) > getOpenInterest(first) ? second : first)
+                .orElseThrow();
+        exchange.executeCommand(new Command.SetLead(
+                exchange.getReferenceData().getContract(largest).name()));
     }
 
     void completeCommand(Command command) {
@@ -108,7 +158,7 @@ final class MarkFixture {
 
     void healChannels() {
         cluster.healChannels();
-        cluster.runFor(TestExchange.QUIESCENCE_DELAY);
+        cluster.runFor(awaitsSpreads ? SPREAD_DELAY : TestExchange.QUIESCENCE_DELAY);
     }
 
     /** Returns the marks by contract, and checks that both shards and the gateway agree on them. */

@@ -2,6 +2,8 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.Exchange;
+import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
@@ -12,12 +14,15 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Engine 0 owns X1, whose lower limit is 500.00 a lot below its price. Member SMALL has 1,000.00 on shard 0. */
+/** Engine 0 has X1, whose lower limit is 500.00 a lot below its price, and owns its product. Engine 1 has X2 and Y1. Member SMALL has 1,000.00 on shard 0. */
 class StaleFeedTest {
     private static final int SMALL = 0;
-    private static final Duration STALE_TIMEOUT = Duration.ofNanos(FeedMonitor.STALE_TIMEOUT_NS);
+    private static final Duration STALE_TIMEOUT = Duration.ofNanos(PriceProbes.MAX_AGE_NS);
 
-    private final TestExchange exchange = TestExchange.createDefault();
+    private final TestExchange exchange = new TestExchange(new Exchange(TestExchange.createReferenceData()
+            .addProduct("Y", "0.1", "20", 1_000, 1_000)
+            .addContract("Y1", "Y", 1, "10", "0.0625", "100", "50", "150", "0", 1)
+            .build()));
     private final TestCluster cluster = exchange.cluster;
 
     @Test
@@ -40,18 +45,69 @@ class StaleFeedTest {
 
     @Test
     void memberThatCoversTheAdverseLimitTradesOnAndKeepsItsOrders() {
-        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 2_000_00);
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 2_200_00);
         exchange.executeTrade("S1", "X1", Side.BUY, 1, "100");
         long restingOrderId = exchange.placeBuyOrder("S0", 1, "99");
         cutFeed();
         cluster.runFor(Duration.ofSeconds(20));
 
-        // 3,000.00, less 500.00 at the limit, 100.00 of margin, 100.00 frozen, the 2,000.00 that this freeze can lose
+        // 3,200.00, less 500.00 at the limit, 100.00 of margin, 100.00 frozen, the 2,200.00 that this freeze can lose
+        // or need
         // and the silent engine's slice.
         assertThat(buyHealthyContract(3)).isEqualTo("rejected credit_unavailable");
         assertThat(buyHealthyContract(2)).isEqualTo("accepted");
         assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
         assertThat(exchange.getStatus(restingOrderId)).isEqualTo("accepted");
+    }
+
+    @Test
+    void shortPositionCountsWithItsMarginAtTheUpperLimit() {
+        exchange.sendTransfer(SMALL, 1, TransferType.DEPOSIT, 199_000_00);
+        exchange.executeTrade("S1", "X1", Side.SELL, 200, "100");
+        cutFeed();
+        cluster.runFor(Duration.ofSeconds(20));
+
+        // At 150 the member has lost 100,000.00 and needs 30,000.00, which leaves 70,000.00 less the silent engine's
+        // slice (B502).
+        assertThat(buyHealthyContract(701)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyHealthyContract(600)).isEqualTo("accepted");
+    }
+
+    @Test
+    void partitionOfTwoEnginesHoldsTheirContractsAndDelaysWithdrawals() {
+        exchange.executeTrade("S1", "X2", Side.BUY, 1, "100");
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        exchange.sendTransfer(SMALL, 1, TransferType.WITHDRAW, 1_00);
+        cluster.runFor(Duration.ofSeconds(3));
+        cluster.restoreSecondReplicas();
+
+        assertThat(exchange.transferOutcomes).isEmpty();
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_engines")).isZero();
+        assertThat(cluster.getLedger(0).getCounters().getValue("stale_contracts"))
+                .isEqualTo(1);
+        // 1,000.00, less 500.00 at the limit and 100.00 of margin.
+        assertThat(buyContract("X1", 5)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyContract("X1", 4)).isEqualTo("accepted");
+
+        cluster.healChannels();
+        cluster.runFor(Duration.ofSeconds(1));
+        assertThat(exchange.transferOutcomes)
+                .extracting(TestExchange.TransferOutcome::reason)
+                .containsExactly(Reason.NONE);
+    }
+
+    @Test
+    void holdOfAStaleContractFollowsWiderLimits() {
+        exchange.executeTrade("S1", "X2", Side.BUY, 1, "100");
+        cluster.cutChannel(cluster.layout.getEngineGroup(1), cluster.layout.getEngineGroup(0));
+        cluster.runFor(Duration.ofSeconds(3));
+
+        exchange.executeCommand(new Command.SetPriceLimits(
+                List.of(new Command.PriceLimits("X2", Prices.parse("20"), Prices.parse("150")))));
+        cluster.runFor(Duration.ofNanos(FeedMonitor.EXPOSURE_INTERVAL_NS));
+
+        assertThat(buyHealthyContract(2)).isEqualTo("rejected credit_unavailable");
+        assertThat(buyHealthyContract(1)).isEqualTo("accepted");
     }
 
     @Test
@@ -192,7 +248,7 @@ class StaleFeedTest {
         cluster.runFor(Duration.ofSeconds(5));
         exchange.executeTrade("S1", "X1", Side.BUY, 5, "100");
         exchange.sendMark("X1", "80");
-        cluster.runFor(Duration.ofNanos(FeedMonitor.PROBE_INTERVAL_NS));
+        cluster.runFor(Duration.ofNanos(FeedMonitor.EXPOSURE_INTERVAL_NS));
 
         assertThat(buyHealthyContract(1)).isEqualTo("rejected credit_unavailable");
     }
@@ -252,7 +308,11 @@ class StaleFeedTest {
     }
 
     private String buyHealthyContract(long quantity) {
-        long orderId = exchange.sendOrder("S1", "X2", Side.BUY, Effect.OPEN, quantity, "100");
+        return buyContract("Y1", quantity);
+    }
+
+    private String buyContract(String contract, long quantity) {
+        long orderId = exchange.sendOrder("S1", contract, Side.BUY, Effect.OPEN, quantity, "100");
         cluster.runFor(Duration.ofMillis(900));
         return exchange.getStatus(orderId);
     }

@@ -162,6 +162,7 @@ public final class RecentDecisions {
     private static boolean isBoundToTradingDay(Command command) {
         return command instanceof Command.SetMark
                 || command instanceof Command.SetProductMark
+                || command instanceof Command.ConfirmMarks
                 || command instanceof Command.SetPriceLimits
                 || command instanceof Command.SetCloseExemption
                 || command instanceof Command.ReleaseGains
@@ -178,6 +179,10 @@ public final class RecentDecisions {
             return List.of(describeMark(mark.contract()));
         } else if (command instanceof Command.SetProductMark mark) {
             return describeProductMarks(mark.contract(), referenceData);
+        } else if (command instanceof Command.SetLead lead) {
+            return List.of("lead of " + getProductName(lead.contract(), referenceData));
+        } else if (command instanceof Command.SetMarkVolume volume) {
+            return List.of("mark volume of " + volume.product());
         } else if (command instanceof Command.SetMarginRate rate) {
             return List.of("margin rate of " + rate.product());
         } else if (command instanceof Command.SetMaxOrderQuantity size) {
@@ -195,6 +200,13 @@ public final class RecentDecisions {
             return List.of("close exemption of member " + exemption.member());
         }
         return List.of();
+    }
+
+    private static String getProductName(String contract, ReferenceData referenceData) {
+        int product = referenceData
+                .getContract(referenceData.requireContract(contract))
+                .product();
+        return referenceData.getProduct(product).name();
     }
 
     private static String describeMark(String contract) {

@@ -154,7 +154,7 @@ final class QueryRoutes {
         }
     }
 
-    private static Response createList(List<?> rows) {
+    static Response createList(List<?> rows) {
         return createJson(new ClusterPage<>(rows, null));
     }
 

@@ -2,15 +2,14 @@ package io.tidemark.simulation.funds;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.Effect;
-import io.tidemark.protocol.wire.MarkDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
+import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.simulation.MessageListener;
@@ -83,12 +82,10 @@ final class MessageObserver implements MessageListener {
             }
             case BarrierDecoder.TEMPLATE_ID ->
                 onBarrier(sourceGroup, Messages.wrapDecoder(new BarrierDecoder(), buffer, offset));
-            case MarkDecoder.TEMPLATE_ID -> {
-                MarkDecoder mark = Messages.wrapDecoder(new MarkDecoder(), buffer, offset);
-                if (layout.getRole(sourceGroup) == Role.ENGINE) {
-                    model.setMark(mark.contract(), mark.price() / HedgeExchange.PRICE_UNIT);
-                }
-            }
+            case PriceSetDecoder.TEMPLATE_ID ->
+                Messages.wrapDecoder(new PriceSetDecoder(), buffer, offset)
+                        .contracts()
+                        .forEach(row -> model.setMark(row.contract(), row.mark() / HedgeExchange.PRICE_UNIT));
             default -> {}
         }
     }

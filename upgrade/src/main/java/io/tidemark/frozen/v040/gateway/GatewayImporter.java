@@ -28,9 +28,9 @@ public final class GatewayImporter {
         getField(gateway, "counters", GatewayCounters.class).writeSnapshot(output);
         getField(gateway, "leases", HeldLeases.class).writeSnapshot(output);
         output.writeInt(/* suspendedMembers */ 0);
-        getField(gateway, "markProbes", MarkProbes.class).writeSnapshot(output);
+        PricesSection.writeProbes(getField(gateway, "markProbes", MarkProbes.class), output);
         ReserveSections.writeCreditCheck(gateway, output);
-        getField(gateway, "contracts", Contracts.class).writeSnapshot(output);
+        PricesSection.writeContracts(getField(gateway, "contracts", Contracts.class), output);
         getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
         ReserveSections.writeOrders(gateway, output);
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);

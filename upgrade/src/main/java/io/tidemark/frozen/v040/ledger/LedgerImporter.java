@@ -6,7 +6,6 @@ import io.tidemark.frozen.v040.ledger.command.CommandAssembler;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -20,14 +19,15 @@ public final class LedgerImporter {
         output.writeByte(Snapshots.STATE_VERSION);
         var closeSections = new CloseSections(ledger);
         closeSections.writeShard(output);
-        getField(ledger, "marks", Marks.class).writeSnapshot(output);
-        getField(ledger, "members", Members.class).writeSnapshot(output, writtenVersions);
-        getField(ledger, "corrector", Corrector.class).writeSnapshot(output, writtenVersions);
+        MarkSections.writeMarks(ledger, output);
+        MarkSections.writeMembers(ledger.getMembers(), output, writtenVersions);
+        MarkSections.writeCorrector(getField(ledger, "corrector", Corrector.class), output, writtenVersions);
         getField(ledger, "leases", GrantedLeases.class).writeSnapshot(output);
         LeaseSections.writeGatewayLiveness(ledger, output);
         getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
         getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
-        writeFeeds(getField(ledger, "feeds", EngineFeeds.class), output);
+        output.writeInt(/* unpolledMarginCalls */ 0);
+        MarkSections.writeFeeds(ledger, output);
         closeSections.writeCredits(output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
         getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
@@ -39,18 +39,9 @@ public final class LedgerImporter {
         getField(ledger, "assembler", CommandAssembler.class).writeSnapshot(output);
         getField(ledger, "recorder", ArchiveRecorder.class).writeSnapshot(output);
         getField(ledger, "deficits", Deficits.class).writeSnapshot(output);
-        getField(ledger, "commandedMarks", CommandedMarks.class).writeSnapshot(output);
         // ExceededLimits: no request and no limit. An upgrade cancels no order.
         output.writeLong(0);
         output.writeInt(0);
         LeaseSections.writeLateMembers(output);
-    }
-
-    private static void writeFeeds(EngineFeeds feeds, DataOutput output) throws IOException {
-        Snapshots.writeLongs(output, getField(feeds, "fillCounts", long[].class));
-        Snapshots.writeLongs(output, getField(feeds, "markCounts", long[].class));
-        Snapshots.writeBits(output, getField(feeds, "tradedProducts", BitSet.class));
-        getField(feeds, "feedMonitor", FeedMonitor.class).writeSnapshot(output);
-        getField(feeds, "feedOrder", FeedOrder.class).writeSnapshot(output);
     }
 }
