@@ -20,6 +20,11 @@ groups:
         expr: max by (group) (increase(tidemark_leader_changes_total[10m])) > 3
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.group }} keeps changing its leader. Check its disks, CPU and network." }
+      - alert: TidemarkClockSkew
+        expr: abs(tidemark_clock_skew_seconds) > 2
+        for: 15s
+        labels: { severity: warning }
+        annotations: { summary: "The clock at {{ $labels.instance }} differs from those of its peers by {{ $value | humanizeDuration }}. Synchronize it." }
       - alert: TidemarkGatewayFenced
         expr: max(tidemark_lost_gateways and tidemark_leader == 1) > 0
         labels: { severity: critical }
@@ -104,6 +109,16 @@ groups:
         for: 10s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} engines, so it withholds credit and withdrawals." }
+      - alert: TidemarkPricesStale
+        expr: max by (group) (tidemark_stale_contracts and tidemark_leader == 1) > 0 unless max by (group) (tidemark_stale_engines and tidemark_leader == 1) > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} contracts, because two engines cannot reach each other." }
+      - alert: TidemarkLeadIdle
+        expr: max(tidemark_idle_leads and tidemark_leader == 1) > 0
+        for: 1m
+        labels: { severity: warning }
+        annotations: { summary: "The lead of {{ $value }} products is idle while other contracts trade. See `desk leads`, and roll with `desk lead`." }
       - alert: TidemarkCorrectionSlow
         expr: max by (group) (tidemark_correction_pass_seconds and tidemark_leader == 1) > 2
         labels: { severity: critical }

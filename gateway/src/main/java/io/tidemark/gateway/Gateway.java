@@ -19,6 +19,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
@@ -43,10 +44,9 @@ import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
+import io.tidemark.protocol.wire.LeaseSuspensionDecoder;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
-import io.tidemark.protocol.wire.MarkDecoder;
-import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
@@ -54,6 +54,8 @@ import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
+import io.tidemark.protocol.wire.PollAgesDecoder;
+import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenAfterFillsDecoder;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
@@ -166,7 +168,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         settings = new ExchangeSettings(exchange.referenceData());
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
         leases = new HeldLeases(layout, outbox, writer);
-        markProbes = new MarkProbes(layout, outbox, writer);
         accounts = new AccountStates(index, layout, settings, holder);
         int expectedSliceCount = Math.max(
                 BASE_RESERVED_SLICE_COUNT,
@@ -177,6 +178,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         stepPermits = new StepPermits(layout, writer);
+        markProbes = new MarkProbes(layout, contracts, outbox, writer);
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         relayedCancels = new RelayedCancels(index, layout, accounts, contracts, orders, pacer, outbox);
@@ -387,14 +389,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void limitOmittedTime(long maxOmittedNs) {
         leases.limitOmittedTime(maxOmittedNs);
-        markProbes.limitOmittedTime(maxOmittedNs);
+        markProbes.probes.limitOmittedTime(maxOmittedNs);
         fixAcceptor.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
-        markProbes.onLeaderChange();
+        markProbes.probes.onLeaderChange();
         margins.onLeaderChange();
         shedder.onLeaderChange();
         forwarder.onLeaderChange();
@@ -443,8 +445,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case LotsReservedDecoder.TEMPLATE_ID -> lifecycle.onLotsReserved(wrapDecoder(reserved, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
-            case MarkDecoder.TEMPLATE_ID -> {
-                contracts.onMark(sourceGroup, buffer, offset);
+            case PriceSetDecoder.TEMPLATE_ID -> {
+                contracts.onPriceSet(buffer, offset);
                 reserveReviews.onMarksChanged();
             }
 
@@ -496,7 +498,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
         long controlDeadlineNs = Math.min(
-                Math.min(leases.getNextDeadlineNs(), markProbes.getNextDeadlineNs()),
+                Math.min(leases.getNextDeadlineNs(), markProbes.probes.getNextDeadlineNs()),
                 earlyRemovals.getNextDeadlineNs());
         controlDeadlineNs = Math.min(
                 controlDeadlineNs, Math.min(relayedCancels.getNextDeadlineNs(), oversizedOrders.getNextDeadlineNs()));
@@ -537,6 +539,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         shedder.writeSnapshot(output);
         relayedCancels.writeSnapshot(output);
         oversizedOrders.writeSnapshot(output);
+        accounts.writePreviousDayOrderIds(output);
     }
 
     @Override
@@ -572,6 +575,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         shedder.readSnapshot(input);
         relayedCancels.readSnapshot(input);
         oversizedOrders.readSnapshot(input);
+        accounts.readPreviousDayOrderIds(input);
     }
 
     private boolean cancelsOnDisconnect(long clientId) {
@@ -625,6 +629,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 holder.recordLedgerRoundTrip(grant.requestTimeNs());
                 parkedRequests.retryLeaseWaits();
             }
+            case LeaseSuspensionDecoder.TEMPLATE_ID -> {
+                leases.onSuspension(
+                        layout.getIndexInRole(sourceGroup), wrapDecoder(new LeaseSuspensionDecoder(), buffer, offset));
+                parkedRequests.retryLeaseWaits();
+            }
             case RetractOrdersDecoder.TEMPLATE_ID -> {
                 RetractOrdersDecoder retraction = wrapDecoder(new RetractOrdersDecoder(), buffer, offset);
                 dispatcher
@@ -648,8 +657,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
             case ExposureQueryDecoder.TEMPLATE_ID ->
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
-            case MarkProbeDecoder.TEMPLATE_ID -> {
-                markProbes.onMessage(sourceGroup, wrapDecoder(new MarkProbeDecoder(), buffer, offset));
+            case PollAgesDecoder.TEMPLATE_ID -> {
+                markProbes.onResponse(sourceGroup, buffer, offset);
                 margins.onMarksChanged();
                 parkedRequests.retryLeaseWaits();
             }
@@ -732,7 +741,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                     reserveReviews.onChangeEnd(sourceGroup, changeNumber);
                 }
             }
-            default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
+            default ->
+                Invariant.check(
+                        RetiredMessages.isRetired(templateId), "a gateway knows the message template", templateId);
         }
     }
 
@@ -776,6 +787,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         parkedRequests.rejectMatchingRequests((account, request) -> true, reason);
         fixAcceptor.onDayClosed();
         margins.onDayClosed();
+        earlyRemovals.onDayClosed();
+        accounts.getAccounts().forEach(AccountState::allowOrderIdRestart);
         expiredPositions.removePositions();
         reserves.getExits().onDayClosed(accounts, credit::isInMarginCall);
         DayClosedEncoder dayClosed = writer.begin(new DayClosedEncoder()).tradingDay(message.tradingDay());

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.margin.prices.PriceProbes;
 import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,8 @@ class HedgedShortfallTest {
         exchange.setMark("X1", "95");
 
         cluster.healChannels();
-        cluster.runFor(Duration.ofMillis(20));
+        // The shard waits for a poll, and early ones are 25 ms apart.
+        cluster.runFor(Duration.ofMillis(50));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled shortfall");
     }
@@ -46,7 +48,7 @@ class HedgedShortfallTest {
     void staleFeedDelaysTheCancelsNoLonger() {
         exchange.sendMark("X1", "95");
 
-        cluster.runFor(Duration.ofNanos(FeedMonitor.STALE_TIMEOUT_NS));
+        cluster.runFor(Duration.ofNanos(PriceProbes.MAX_AGE_NS));
 
         assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled shortfall");
     }

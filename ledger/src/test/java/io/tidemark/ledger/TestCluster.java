@@ -44,15 +44,12 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class TestCluster {
     static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long UNRESPONSIVE_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(600);
-    private static final long LOSS_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(800);
 
     private static final class Channel {
         final Queue<byte[]> messages = new ArrayDeque<>();
         boolean isCut;
         long sentCount;
-
-        /** Of a cut channel between two engines, when the target's leader next reports the loss of the source. */
-        long nextLossNs = Long.MAX_VALUE;
+        long acknowledgedCount;
 
         long unacknowledgedSinceNs = Long.MAX_VALUE;
 
@@ -177,10 +174,6 @@ final class TestCluster {
 
     void cutChannel(int source, int target) {
         channels[source][target].isCut = source != target;
-        if (source != target && layout.getRole(source) == Role.ENGINE && layout.getRole(target) == Role.ENGINE) {
-            channels[source][target].nextLossNs =
-                    Math.min(channels[source][target].nextLossNs, nowNs + LOSS_TIMEOUT_NS);
-        }
     }
 
     void isolateGroup(int group) {
@@ -191,10 +184,7 @@ final class TestCluster {
     }
 
     void healChannels() {
-        Arrays.stream(channels).flatMap(Arrays::stream).forEach(channel -> {
-            channel.isCut = false;
-            channel.nextLossNs = Long.MAX_VALUE;
-        });
+        Arrays.stream(channels).flatMap(Arrays::stream).forEach(channel -> channel.isCut = false);
     }
 
     /** Advances the clock while no group runs. */
@@ -218,12 +208,7 @@ final class TestCluster {
                         .mapToLong(StateMachine::getNextDeadlineNs)
                         .min()
                         .orElseThrow();
-                long lossNs = Arrays.stream(channels)
-                        .flatMap(Arrays::stream)
-                        .mapToLong(channel -> channel.nextLossNs)
-                        .min()
-                        .orElseThrow();
-                nowNs = Math.max(nowNs, Math.min(endNs, Math.min(deadlineNs, lossNs)) - STEP_NS);
+                nowNs = Math.max(nowNs, Math.min(endNs, deadlineNs) - STEP_NS);
             }
         }
     }
@@ -271,15 +256,6 @@ final class TestCluster {
 
     private List<Consumer<StateMachine>> takeInput(int target) {
         List<Consumer<StateMachine>> input = new ArrayList<>();
-        for (int source = 0; source < groups.size(); source++) {
-            if (channels[source][target].nextLossNs <= nowNs) {
-                channels[source][target].nextLossNs = nowNs + LOSS_TIMEOUT_NS;
-                byte[] command = ((Engine) groups.get(target)).encodeLossCommand(source);
-                if (command != null) {
-                    input.add(machine -> machine.onCommand(new UnsafeBuffer(command), 0, command.length));
-                }
-            }
-        }
         IntStream.range(0, groups.size())
                 .filter(source -> !channels[source][target].isCut)
                 .forEach(source -> {
@@ -289,6 +265,7 @@ final class TestCluster {
                     }
                     channel.messages.clear();
                     Channel acknowledged = channels[target][source];
+                    acknowledged.acknowledgedCount = acknowledged.sentCount - acknowledged.messages.size();
                     if (acknowledged.messages.isEmpty()) {
                         if (!acknowledged.isResponsive(nowNs)) {
                             // Responsiveness is replicated state, so the acknowledgement that restores it is part of an
@@ -354,7 +331,7 @@ final class TestCluster {
 
         @Override
         public long getAcknowledgedPosition(int group) {
-            return getSentPosition(group) - channels[source][group].messages.size();
+            return channels[source][group].acknowledgedCount;
         }
 
         @Override

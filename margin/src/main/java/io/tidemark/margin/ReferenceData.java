@@ -1,6 +1,8 @@
 package io.tidemark.margin;
 
+import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.ContractStatus;
+import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
@@ -38,8 +40,10 @@ public final class ReferenceData {
     private final Long2LongHashMap limitsByKey = new Long2LongHashMap(NO_OVERRIDE);
     private final MarginTerms[] marginTerms;
     private final Reason[] refusals;
+    private final int[] ownerEngines;
     private final int gatewayCount;
     private final int engineCount;
+    private final SharedVersions sharedVersions = new SharedVersions();
 
     ReferenceData(ReferenceDataBuilder builder) {
         productNames = builder.productNames.copy();
@@ -56,6 +60,11 @@ public final class ReferenceData {
         portfolioTerms = new PortfolioTerms(products, contracts, spreads);
         tradingStatus = builder.tradingStatus.copy();
         refusals = tradingStatus.listRefusals(contracts);
+        ownerEngines = new int[products.size()];
+        for (int contract = contracts.size() - 1; contract >= 0; contract--) {
+            ownerEngines[contracts.get(contract).product()] =
+                    contracts.get(contract).engine();
+        }
         gatewayCount = builder.gatewayCount;
         engineCount = builder.engineCount;
     }
@@ -84,6 +93,17 @@ public final class ReferenceData {
         return builder.build();
     }
 
+    /** Returns the one instance in this process that equals {@code version}, which derives from this opening data. */
+    public ReferenceData internVersion(ReferenceData version) {
+        return sharedVersions.internVersion(this, version);
+    }
+
+    /** Returns the size that a {@link GrowthLimit} bounds. */
+    public long computeSize() {
+        return GrowthLimit.computeSize(
+                getAccountCount(), members.size() + products.size() + contracts.size() + spreads.size());
+    }
+
     public int getGatewayCount() {
         return gatewayCount;
     }
@@ -104,8 +124,30 @@ public final class ReferenceData {
         return products;
     }
 
+    /** Returns the engine that computes the product's marks: that of its first contract, or 0 while it has none. */
+    public int getOwnerEngine(int product) {
+        return ownerEngines[product];
+    }
+
     public int requireProduct(CharSequence name) {
         return productNames.requireIndex(name);
+    }
+
+    /** Returns the contract that the operator has designated as the product's lead, or {@link #NOT_FOUND} if none is or it has expired. */
+    public int findDesignatedLead(int product) {
+        int contract = findContract(getProduct(product).lead());
+        return contract == NOT_FOUND || isExpired(contract) ? NOT_FOUND : contract;
+    }
+
+    /** Throws an {@code InvalidInputException} if the product's {@code lead} is not one of its contracts. */
+    public void checkLead(int product) {
+        Product row = getProduct(product);
+        int contract = findContract(row.lead());
+        if (!row.lead().equals(Product.NO_LEAD)
+                && (contract == NOT_FOUND || getContract(contract).product() != product)) {
+            throw new InvalidInputException(
+                    "lead " + Decimals.quote(row.lead()) + " is not a contract of product '" + row.name() + "'");
+        }
     }
 
     public int getContractCount() {

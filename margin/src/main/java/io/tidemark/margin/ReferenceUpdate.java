@@ -117,6 +117,27 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** Designates a contract as the lead of its product. */
+    record SetLead(String contract) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            int product = builder.contracts
+                    .get(builder.contractNames.requireIndex(contract))
+                    .product();
+            builder.updateProduct(
+                    builder.products.get(product).name(),
+                    current -> current.withMarkTerms(contract, current.markVolume()));
+        }
+    }
+
+    /** Sets the full-size lots that move a product's marks. */
+    record SetMarkVolume(String product, long lots) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.updateProduct(product, current -> current.withMarkTerms(current.lead(), lots));
+        }
+    }
+
     /** Halts or resumes one product. */
     record SetProductHalt(String product, boolean isHalted) implements ContractUpdate {
         @Override

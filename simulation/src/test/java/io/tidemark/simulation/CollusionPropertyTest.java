@@ -36,6 +36,9 @@ class CollusionPropertyTest {
     private static final int LIMIT_DISTANCE = 30;
     private static final Duration MARK_DELAY = Duration.ofMillis(250);
 
+    /** Exceeds the time in which a resting order changes a spread, so that no mark moves during the withdrawals. */
+    private static final Duration SPREAD_DELAY = Duration.ofMillis(1_600);
+
     private SimulatedExchange exchange;
     private SplittableRandom random;
     private long netDeposits = MEMBER_COUNT * OPENING_EQUITY;
@@ -60,6 +63,7 @@ class CollusionPropertyTest {
             executeRoundTrip();
             for (int step = 0; step < STEPS_PER_DAY; step++) {
                 performRandomAction();
+                exchange.runFor(SPREAD_DELAY);
                 IntStream.range(0, MEMBER_COUNT).forEach(this::withdrawAll);
             }
             settleDay();
@@ -93,10 +97,11 @@ class CollusionPropertyTest {
         return account % MEMBER_COUNT;
     }
 
-    /** One member buys from another at the upper limit and sells back at the lower. Two others move the mark there first. */
+    /** One member buys from another at the upper limit and sells back at the lower. The contract is the lead, whose mark two others move there first. */
     private void executeRoundTrip() {
         int payer = random.nextInt(MEMBER_COUNT, ACCOUNT_COUNT - 3);
         int contract = random.nextInt(CONTRACT_COUNT);
+        executeRequest(new SimulatedRequest.OperatorCommand("lead-" + ++lastId, new Command.SetLead("C" + contract)));
         long lots = random.nextInt(100, 200);
         for (Side side : List.of(Side.BUY, Side.SELL)) {
             int price = settlementPrice + (side == Side.BUY ? LIMIT_DISTANCE : -LIMIT_DISTANCE);

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Turns the commands that halt, change or list contracts into updates. Throws an {@link InvalidInputException} that names the bad field. */
 final class ListingUpdates {
@@ -62,6 +63,11 @@ final class ListingUpdates {
         }
         if (updates.isEmpty()) {
             throw new InvalidInputException("one of products, contracts and spreads must not be empty");
+        }
+        if (command.products().stream().anyMatch(row -> row.lead() != null)) {
+            ReferenceData updated = current.applyAll(updates);
+            IntStream.range(current.getProductCount(), updated.getProductCount())
+                    .forEach(updated::checkLead);
         }
         return updates;
     }

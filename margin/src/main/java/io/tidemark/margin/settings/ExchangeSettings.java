@@ -106,7 +106,7 @@ public final class ExchangeSettings {
         }
         List<ReferenceUpdate> updates = List.copyOf(pendingUpdates);
         pendingUpdates.clear();
-        referenceData = referenceData.applyAll(updates);
+        referenceData = openingData.internVersion(referenceData.applyAll(updates));
         return updates;
     }
 
@@ -114,12 +114,6 @@ public final class ExchangeSettings {
         List<ReferenceUpdate> updates = new ArrayList<>();
         readPart(buffer, offset, updates);
         return updates;
-    }
-
-    /** Returns the number of a change of price limits, or a negative value if an earlier release encoded the {@code ReferenceChange}. */
-    public static int decodeLimitVersion(DirectBuffer buffer, int offset) {
-        return Messages.wrapDecoder(new ReferenceChangeDecoder(), buffer, offset)
-                .limitVersion();
     }
 
     /** Returns the number of the change of a {@code ReferenceChange}, or a negative value if an earlier release encoded it. */
@@ -203,18 +197,17 @@ public final class ExchangeSettings {
 
     /** Returns the {@code ReferenceChange} that carries {@code updates}. */
     public static byte[] encodeReferenceChange(List<? extends ReferenceUpdate> updates) {
-        return encodePart(updates, /* limitVersion= */ 0, /* hasNextPart= */ false);
+        return encodePart(updates, /* hasNextPart= */ false);
     }
 
     /** Returns one {@code ReferenceChange} for each of {@code parts}. No other may come between them. */
-    public static List<byte[]> encodeReferenceChanges(
-            List<? extends List<? extends ReferenceUpdate>> parts, int limitVersion) {
+    public static List<byte[]> encodeReferenceChanges(List<? extends List<? extends ReferenceUpdate>> parts) {
         return IntStream.range(0, parts.size())
-                .mapToObj(index -> encodePart(parts.get(index), limitVersion, index < parts.size() - 1))
+                .mapToObj(index -> encodePart(parts.get(index), index < parts.size() - 1))
                 .toList();
     }
 
-    private static byte[] encodePart(List<? extends ReferenceUpdate> updates, int limitVersion, boolean hasNextPart) {
+    private static byte[] encodePart(List<? extends ReferenceUpdate> updates, boolean hasNextPart) {
         var bytes = new ByteArrayOutputStream();
         try (var output = new DataOutputStream(bytes)) {
             for (ReferenceUpdate update : updates) {
@@ -229,7 +222,7 @@ public final class ExchangeSettings {
         return Messages.encode(
                 new ReferenceChangeEncoder(),
                 change -> change.updateCount(updates.size())
-                        .limitVersion(limitVersion)
+                        .limitVersion(0)
                         .changeNumber(0)
                         .putUpdates(bytes.toByteArray(), 0, bytes.size()));
     }
@@ -247,7 +240,7 @@ public final class ExchangeSettings {
 
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.checkVersion(input, "exchange settings", VERSION);
-        referenceData = ReferenceDataCodec.read(openingData, input);
+        referenceData = openingData.internVersion(ReferenceDataCodec.read(openingData, input));
         for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
             IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
         }
