@@ -659,7 +659,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
             case PollAgesDecoder.TEMPLATE_ID -> {
                 markProbes.onResponse(sourceGroup, buffer, offset);
-                margins.onMarksChanged();
+                margins.onProbeResponse();
                 parkedRequests.retryLeaseWaits();
             }
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);

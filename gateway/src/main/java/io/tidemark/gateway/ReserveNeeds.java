@@ -153,17 +153,17 @@ final class ReserveNeeds {
 
     /**
      * Returns the <em>relaxed</em> need of the live orders, in which every close retains what it would if it were entered now. It bisects
-     * the leg of the largest close unless the account has a bisected order. It follows {@link #loadPositions}, and visits all orders.
+     * the leg of the order with the largest bound unless the account has a bisected order. It follows {@link #loadPositions}, and visits all orders.
      */
     long computeRelaxedNeed(AccountState account) {
         var retentions = new PositionStore();
-        List<Order> closes =
-                orders.streamOrders(account).filter(order -> !order.isOpening).toList();
-        closes.forEach(close -> addRetention(close, /* sign= */ 1, retentions));
+        List<Order> liveOrders = orders.streamOrders(account).toList();
+        liveOrders.forEach(order -> addRetention(order, /* sign= */ 1, retentions));
         if (account.bisectedOrderKey == NO_LEG) {
-            account.bisectedOrderKey = closes.stream()
-                    .max(Comparator.comparingInt(close -> close.heldLots))
-                    .map(close -> close.key)
+            account.bisectedOrderKey = liveOrders.stream()
+                    .max(Comparator.comparingLong(order ->
+                            margins.getLinearBounds().computeBound(order.contract, order.isOpening, order.heldLots)))
+                    .map(order -> order.key)
                     .orElse(NO_LEG);
         }
         return computeRelaxedNeed(account, positions.getClosingLots(), positions.getOpeningLots(), retentions);

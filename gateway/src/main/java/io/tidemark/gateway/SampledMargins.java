@@ -104,6 +104,11 @@ final class SampledMargins {
         hasNewMarks = true;
     }
 
+    /** Stale marks may be current again. */
+    void onProbeResponse() {
+        periodicSampleNs = staleCount > 0 ? 0 : periodicSampleNs;
+    }
+
     /** The marks may be of any age after the time that the log omits. */
     void onLeaderChange() {
         periodicSampleNs = 0;

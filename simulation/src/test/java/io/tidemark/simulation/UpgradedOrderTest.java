@@ -105,8 +105,8 @@ class UpgradedOrderTest {
 
         runEntries(upgradeGateway(), 1, 1);
 
-        // Each of the 50 lots ends a credit of half of 100 + 10,000.
-        assertThat(carriedDeficit).isEqualTo(Money.parse("252500"));
+        // No mark is current yet, so each of the 50 lots ends a credit of half of 150 + 15,000, as at the upper limits.
+        assertThat(carriedDeficit).isEqualTo(Money.parse("378750"));
     }
 
     @Test
