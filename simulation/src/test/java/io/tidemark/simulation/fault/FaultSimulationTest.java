@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FaultSimulationTest {
     @Test
@@ -54,9 +53,6 @@ class FaultSimulationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B443: a cancel takes just over 1 s at the start of a fivefold overload of the disk",
-            withExceptions = AssertionError.class)
     void cancelTakesAtMostOneSecondInAnOverloadOfTheDisk() {
         new FaultSimulation(1_503_575, line -> {}).run();
     }
