@@ -26,8 +26,9 @@ Only `141=Y` restarts. The inbound number then never moves back within a sequenc
 The `Session` classes of QuickFIX/J 2.3.1 and QuickFIX C++ 1.15.1 send the flag if a `ResetOn` setting is on and both numbers are 1. `ResetOnLogout=Y` is the one that
 keeps the sequence through a failover. It also repairs a lost first Logon: the next one is too low, and its Logout resets the engine again.
 
-I guessed that this was enough for both. It is for QuickFIX/J, but QuickFIX C++ never logged on: it numbers a Logon right after each disconnect, and on each refused connection,
-so the one with the flag never arrived. A load balancer did not help. Its `toAdmin`, which already sets the token, must set the flag until a Logon succeeds.
+I guessed that this was enough, and was wrong for both. QuickFIX C++ never logged on: it numbers a Logon right after each disconnect, and on each refused connection,
+so the one with the flag never arrived. QuickFIX/J stayed out for as long as its application sent an order every 20 ms, because each one took number 1 again.
+So the manual gives QuickFIX/J `NonStopSession=Y`, and an engine with a schedule sets the flag in `toAdmin` until a Logon succeeds.
 
 ## Refusals say why
 
@@ -45,7 +46,7 @@ A reset that is older than the session's last message is accepted. In case it is
 
 ## Cost
 
-An engine with a daily schedule needs a setting, and QuickFIX C++ a line of code. It discards the orders that its application sent while it was logged out for the restart, which 0.4.0 applied.
+An engine with a daily schedule needs a setting and a line of code. It discards the orders that its application sent while it was logged out for the restart, which 0.4.0 applied.
 Both engines return false for such a message.
 
 ## Tests
