@@ -45,8 +45,6 @@ final class Contracts {
         createCalculators();
         for (int contract = 0; contract < previousCount; contract++) {
             setMark(contract, previous.getMark(contract));
-            boolean isLower = portfolio.getLotMargin(contract) < previous.getLotMargin(contract);
-            portfolio.setPeakLotMargin(contract, isLower ? 0 : previous.getPeakLotMargin(contract));
         }
         priceSets.setReferenceData(terms);
         IntStream.range(previousCount, contractCount).forEach(markAdopter);
@@ -189,7 +187,6 @@ final class Contracts {
     void writeSnapshot(DataOutput output) throws IOException {
         for (int contract = 0; contract < contractCount; contract++) {
             output.writeLong(getMark(contract));
-            output.writeLong(portfolio.getPeakLotMargin(contract));
         }
         priceSets.writeSnapshot(output);
     }
@@ -199,7 +196,6 @@ final class Contracts {
         applySettings();
         for (int contract = 0; contract < contractCount; contract++) {
             setMark(contract, input.readLong());
-            portfolio.setPeakLotMargin(contract, input.readLong());
         }
         priceSets.readSnapshot(input, terms);
     }

@@ -66,10 +66,6 @@ final class MarkProbes {
         return isExpected;
     }
 
-    boolean areAllCurrent() {
-        return unreachableGroups.isEmpty();
-    }
-
     /** Applies a {@code PollAges}. */
     void onResponse(int engineGroup, DirectBuffer buffer, int offset) {
         probes.onResponse(engineGroup, buffer, offset);

@@ -122,7 +122,7 @@ final class OrderFunding {
         return nowNs < request.permitDeadlineNs ? Request.PARKED : denial;
     }
 
-    /** After a {@code denial} it bisects the leg of this order. Another leg keeps that role unless this order is a retained close. */
+    /** After a {@code denial} it bisects the account's bisected leg or that of this order, whichever needs less. */
     private Reason fundLots(
             Request request,
             AccountState account,
@@ -134,18 +134,16 @@ final class OrderFunding {
         further.setRequest(request, replaced, lots, lotMargin);
         // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
         long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
-        request.isBisected = denial != Reason.NONE
-                && account.hasConfirmedLots
-                && (lotMargin < 0 || account.bisectedOrderKey == ReserveNeeds.NO_LEG);
+        request.isBisected = false;
         request.addedReserve = denial == Reason.NONE || !account.hasConfirmedLots
                 ? reserves.computeLinearIncrease(account, further, otherCents)
                 : CloseReserves.NOT_LINEAR;
         request.isRetained = request.addedReserve == CloseReserves.NOT_LINEAR;
         request.need = 0;
         if (request.addedReserve == CloseReserves.NOT_LINEAR) {
-            long bisectedKey = request.isBisected ? ReserveNeeds.FURTHER_LEG : account.bisectedOrderKey;
-            request.need =
-                    reserves.computeNeed(account, further, denial == Reason.NONE ? ReserveNeeds.NO_LEG : bisectedKey);
+            request.need = denial == Reason.NONE
+                    ? reserves.computeNeed(account, further, ReserveNeeds.NO_LEG)
+                    : computeBisectedNeed(request, account);
             request.addedReserve = reserves.toIncrease(account, further, request.need, otherCents);
         }
         boolean isBuy = further.isLong == further.isOpening;
@@ -163,6 +161,17 @@ final class OrderFunding {
                 further.isOpening ? lots : 0,
                 cents + request.addedReserve,
                 denial);
+    }
+
+    private long computeBisectedNeed(Request request, AccountState account) {
+        long need = account.bisectedOrderKey == ReserveNeeds.NO_LEG
+                ? Long.MAX_VALUE
+                : reserves.computeNeed(account, further, account.bisectedOrderKey);
+        long ownNeed = need <= account.getUsableReserve()
+                ? need
+                : reserves.computeNeed(account, further, ReserveNeeds.FURTHER_LEG);
+        request.isBisected = ownNeed < need;
+        return Math.min(need, ownNeed);
     }
 
     /**

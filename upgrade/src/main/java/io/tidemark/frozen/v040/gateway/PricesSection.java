@@ -32,10 +32,7 @@ final class PricesSection {
     static void writeContracts(Contracts contracts, DataOutput output) throws IOException {
         ReferenceData data = getField(contracts, "terms", ReferenceData.class);
         for (int contract = 0; contract < data.getContractCount(); contract++) {
-            Snapshots.writeLongs(
-                    output,
-                    contracts.getMark(contract),
-                    contracts.getPortfolio().getPeakLotMargin(contract));
+            output.writeLong(contracts.getMark(contract));
         }
         writeEmptyPriceSets(data, output);
     }
