@@ -78,6 +78,10 @@ public final class Pool {
         return free;
     }
 
+    public long getBlocked() {
+        return blocked;
+    }
+
     /** Returns the part of the close reserves that the settled amount includes. */
     public long getWithheldCredit() {
         long total = 0;

@@ -101,7 +101,9 @@ final class SpreadExits {
         boolean continuesExit = exit.stepContract != ReferenceData.NOT_FOUND
                 && HedgeGroup.areInOneHedge(
                         settings.getReferenceData(), exit.baseline, BASELINE_ACCOUNT, contract, exit.stepContract);
-        long firstLotCents = !account.isExitingSpread && lots == 1 && deficit == 0 ? increase : 0;
+        long firstLotCents = !account.isExitingSpread && lots == 1 && deficit == 0
+                ? Math.min(increase, computeLotRise(exit, contract, isLong))
+                : 0;
         long singleLotCents = continuesExit ? exit.singleLotCents : firstLotCents;
         long ownStepCents = computeStepCents(account, contract, isLong);
         long liveStepCents = continuesExit ? computeLiveStepCents(account, exit) : 0;
@@ -262,6 +264,15 @@ final class SpreadExits {
     private long computeRise(AccountState account, Exit exit) {
         return computeRequirement(positions.getHeldLots(), account.index)
                 - computeRequirement(exit.baseline, BASELINE_ACCOUNT);
+    }
+
+    /** Returns what the close of one lot adds to the baseline's requirement. The increase of a reserve may be the slack of other orders' bounds. */
+    private long computeLotRise(Exit exit, int contract, boolean isLong) {
+        long requirement = computeRequirement(exit.baseline, BASELINE_ACCOUNT);
+        exit.baseline.addLots(BASELINE_ACCOUNT, contract, isLong, -1);
+        long rise = computeRequirement(exit.baseline, BASELINE_ACCOUNT) - requirement;
+        exit.baseline.addLots(BASELINE_ACCOUNT, contract, isLong, 1);
+        return Math.max(0, rise);
     }
 
     private long computeRequirement(PositionStore store, int account) {

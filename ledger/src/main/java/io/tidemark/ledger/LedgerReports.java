@@ -187,7 +187,8 @@ final class LedgerReports {
                 requirement - collected,
                 centsAtLedger - collected,
                 loans,
-                deficits.computeWithdrawableEquity(member));
+                deficits.computeWithdrawableEquity(member),
+                Math.min(pool.getBlocked(), centsAtLedger - collected));
     }
 
     private ExchangeInfo.ContractInfo describeContract(int index) {

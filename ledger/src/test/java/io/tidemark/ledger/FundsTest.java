@@ -77,7 +77,8 @@ class FundsTest {
         assertThat(exchange.getStatus(orderId)).isEqualTo("cancelled shortfall");
         assertThat(exchange.getFunds("SMALL"))
                 .isEqualTo(new LedgerFunds(
-                        "SMALL", 0, 1_000_00, 100_00, 100_00, 100_00, 410_00, 310_00, 0, 310_00, 0, List.of(), 100_00));
+                        "SMALL", 0, 1_000_00, 100_00, 100_00, 100_00, 410_00, 310_00, 0, 310_00, 0, List.of(), 100_00,
+                        0));
     }
 
     @Test

@@ -68,7 +68,10 @@ class LedgerPropertyTest {
         IntStream.range(0, memberCount).forEach(this::checkFigures);
         for (int member = 0; member < memberCount; member++) {
             LedgerFunds funds = getFunds(member);
-            checkWithdrawal(member, Math.max(0, funds.withdrawableEquity() - funds.requirement() - sumFrozen(member)));
+            checkWithdrawal(
+                    member,
+                    Math.max(
+                            0, funds.withdrawableEquity() - funds.requirement() - funds.blocked() - sumFrozen(member)));
         }
         // An operator's mark at the same price makes the losses that trades have reversed withdrawable.
         for (int contract = 0; contract < exchange.getReferenceData().getContractCount(); contract++) {
@@ -163,7 +166,7 @@ class LedgerPropertyTest {
 
     private long computeAvailable(int member) {
         LedgerFunds funds = getFunds(member);
-        return funds.recordedEquity() - funds.collected() - sumFrozen(member);
+        return funds.recordedEquity() - funds.collected() - funds.blocked() - sumFrozen(member);
     }
 
     private long sumFrozen(int member) {

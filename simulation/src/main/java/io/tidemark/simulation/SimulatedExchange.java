@@ -284,7 +284,7 @@ public final class SimulatedExchange {
     /** Returns recorded equity less frozen and collected margin. It is exact while no message is in transit. */
     public long getAvailableFunds(int member) {
         LedgerFunds funds = getLedgerFunds(member);
-        return funds.recordedEquity() - funds.collected() - getFrozenFunds(member);
+        return funds.recordedEquity() - funds.collected() - funds.blocked() - getFrozenFunds(member);
     }
 
     private boolean areChannelsEmpty() {

@@ -146,7 +146,8 @@ class CloseFundingTest {
             assertSucceeds(createClose(X1, Side.SELL, 20, "150"), createMark("140"));
             runForMs(1_000);
 
-            assertFunds("2800", "0");
+            // The fills remove a credit of 5,600, and the shard retains their margin at the entry.
+            assertFunds("3600", "0");
         }
 
         @Test
@@ -305,9 +306,11 @@ class CloseFundingTest {
 
             assertResponse(createCommand(new Command.SetMarginRate("P", 200)), Reason.NONE);
 
-            // Each lot loses 90 beyond the tenth at its entry, and releases 20.
-            assertFunds("3500", "1000");
+            // Each lot loses 100, and releases 20.
+            assertThat(exchange.getAvailableFunds(MEMBER)).isEqualTo(5_000_00);
+            assertFunds("0", "1000");
             assertSucceeds(createCounterOrder(X1, Side.BUY, 50, "90"));
+            runForMs(500);
             assertWithdrawable("5000");
         }
 
@@ -785,9 +788,6 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value = "B325: a shortfall drops the reached losses only at the gateway that gets its cap",
-                withExceptions = AssertionError.class)
         void lossThatTheMarkHasReachedCancelsNoOrderAtAnotherGateway() {
             assertSucceeds(createDeposit("16000"), createClose(X1, Side.SELL, 50, "90"));
             var order = createOrder(1, X2, Side.BUY, Effect.OPEN, 50, "100");

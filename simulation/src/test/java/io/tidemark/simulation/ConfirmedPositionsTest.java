@@ -17,11 +17,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
-/** A gateway and its shard know different positions or marks of a hedge. X1 trades on engine 0, and X2 and X3 on engine 1. */
+/** A gateway and its shard know different positions or marks of a hedge. X1 and Y trade on engine 0, and X2 and X3 on engine 1. */
 class ConfirmedPositionsTest {
-    private static final int X1 = 0;
-    private static final int X2 = 1;
-    private static final int X3 = 2;
+    private static final int X1 = 2;
+    private static final int X2 = 0;
+    private static final int X3 = 1;
+    private static final int Y = 3;
 
     private abstract static class ThreeMonthsTest extends ScriptedTest {
         ThreeMonthsTest(String equity, Consumer<CarriedPositions.Builder> positions) {
@@ -37,7 +38,7 @@ class ConfirmedPositionsTest {
         }
 
         SimulatedRequest createExpiryOfX1() {
-            List<Command.ContractPrices> prices = Stream.of("X2", "X3")
+            List<Command.ContractPrices> prices = Stream.of("X2", "X3", "Y")
                     .map(name -> new Command.ContractPrices(
                             name, Prices.parse("100"), Prices.parse("90"), Prices.parse("110")))
                     .toList();
@@ -108,11 +109,11 @@ class ConfirmedPositionsTest {
         }
     }
 
-    /** B501. */
+    /** B501. The close of X2 lowers the requirement by 10,000 while Y is at 100, and raises it by 3,500 at 130. */
     @Nested
     class LegWithAStaleMark extends ThreeMonthsTest {
         LegWithAStaleMark() {
-            super("1", positions -> positions.add(0, X1, 1_000, 0).add(0, X2, 0, 1_000));
+            super("126501", positions -> positions.add(0, Y, 1_000, 0).add(0, X2, 0, 1_000));
         }
 
         @Test
@@ -120,11 +121,11 @@ class ConfirmedPositionsTest {
             exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
             exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
             runForMs(2_000);
-            exchange.sendRequest(createCommand(new Command.SetProductMark("X2", Prices.parse("107"))));
+            exchange.sendRequest(new SimulatedRequest.SetMark(Y, Prices.parse("130")));
             runForMs(3_000);
-            assertThat(exchange.getLedger(0).getMark(X1)).isEqualTo(Prices.parse("107"));
+            assertThat(exchange.getLedger(0).getMark(Y)).isEqualTo(Prices.parse("130"));
 
-            assertResponse(createClose(X2, Side.BUY, 130, "107"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createClose(X2, Side.BUY, 1_000, "100"), Reason.INSUFFICIENT_FUNDS);
         }
     }
 
@@ -138,11 +139,13 @@ class ConfirmedPositionsTest {
         @Test
         void gatewayThatLacksTheSecondFillCausesNoShortfall() {
             exchange.enableSnapshotChecks();
-            List<SimulatedRequest.NewOrder> orders =
-                    Stream.generate(() -> createBuy(1, 10, "95")).limit(20).toList();
+            List<SimulatedRequest.NewOrder> orders = Stream.generate(
+                            () -> createOrder(1, X1, Side.BUY, Effect.OPEN, 10, "95"))
+                    .limit(20)
+                    .toList();
             assertSucceeds(orders.toArray(SimulatedRequest[]::new));
             assertSucceeds(createClose(X2, Side.SELL, 100, "100"));
-            assertResponse(createBuy(0, 1, "95"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createOrder(0, X1, Side.BUY, Effect.OPEN, 1, "95"), Reason.INSUFFICIENT_FUNDS);
             exchange.getCluster().blockGroupLink(0, getMemberShardGroup());
             assertResponse(createCounterOrder(X2, Side.BUY, 50, "100"), Reason.NONE);
             runForMs(20);
@@ -164,9 +167,12 @@ class ConfirmedPositionsTest {
     private static Exchange createExchange(String equity, Consumer<CarriedPositions.Builder> positions) {
         ReferenceData referenceData = ReferenceData.builder()
                 .addProduct("P", "0.1", "0", 1_000_000, 1_000_000)
-                .addContract("X1", "P", 0, "10", "1", "100", "90", "110", "0", 1)
+                .addProduct("Q", "0.1", "0", 1_000_000, 1_000_000)
                 .addContract("X2", "P", 1, "10", "1", "100", "90", "110", "0", 1)
                 .addContract("X3", "P", 1, "10", "1", "100", "90", "110", "0", 1)
+                .addContract("X1", "P", 0, "10", "1", "100", "90", "110", "0", 1)
+                .addContract("Y", "Q", 0, "10", "1", "100", "70", "130", "0", 1)
+                .addSpread("P", 1, "Q", 1, "0.45")
                 .addMember("M0", equity)
                 .addMember("M1", "100000000")
                 .addAccount("A0", "M0", 0, "")

@@ -36,7 +36,7 @@ class LateMarginTermsTest {
             runForMs(1_000);
 
             assertThat(describeEvents(close)).containsExactly("accepted 100");
-            assertThat(exchange.getFrozenFunds(1)).isEqualTo(4_000_00);
+            assertThat(exchange.getLedgerFunds(1).blocked()).isEqualTo(5_000_00);
         }
 
         @Test
@@ -74,9 +74,10 @@ class LateMarginTermsTest {
             assertSucceeds(close);
 
             assertSucceeds(createCommand(new Command.SetMarginRate("P", 500)));
+            runForMs(1_000);
 
             assertThat(describeEvents(close)).containsExactly("accepted 100");
-            assertThat(exchange.getFrozenFunds(2)).isEqualTo(4_000_00);
+            assertThat(exchange.getLedgerFunds(2).blocked()).isEqualTo(5_000_00);
         }
     }
 

@@ -91,7 +91,8 @@ class UpgradeInTransitTest {
     private long nowNs;
 
     static LongStream listSeeds() {
-        return LongStream.range(0, Long.getLong("seedCount", 100));
+        return LongStream.range(
+                Long.getLong("firstSeed", 0), Long.getLong("firstSeed", 0) + Long.getLong("seedCount", 100));
     }
 
     @BeforeEach

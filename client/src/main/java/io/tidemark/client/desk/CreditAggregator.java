@@ -47,7 +47,7 @@ final class CreditAggregator {
 
     private MemberCredit locateCredit(LedgerFunds funds) {
         List<MemberCredit.Holding> holdings = new ArrayList<>();
-        long frozen = 0;
+        long frozen = funds.blocked();
         long inDoubt = 0;
         for (LedgerFunds.Loan loan : funds.loans()) {
             MemberCredit.Holding holding = splitLoan(funds.memberIndex(), loan);
@@ -71,7 +71,7 @@ final class CreditAggregator {
                 funds.cash(),
                 inDoubt,
                 Math.max(0, funds.withdrawableEquity() - funds.requirement() - frozen));
-        return new MemberCredit(figures, funds.pool(), holdings);
+        return new MemberCredit(figures, funds.pool() - funds.blocked(), holdings);
     }
 
     private MemberCredit.Holding splitLoan(int member, LedgerFunds.Loan loan) {

@@ -25,7 +25,7 @@ class CreditAggregatorTest {
     @Test
     void reportsAreCappedAtTheLoanAndAnUnreachableGatewaysLoanCountsAsFrozen() throws IOException {
         List<Loan> loans = List.of(new Loan(0, 100, 0), new Loan(1, 100, 0), new Loan(2, 70, 0), new Loan(3, 5, 5));
-        var funds = new LedgerFunds("M", 0, 1_000, 1_000, 1_000, 200, 200, 0, 0, 0, 525, loans, 900);
+        var funds = new LedgerFunds("M", 0, 1_000, 1_000, 1_000, 200, 200, 0, 0, 0, 525, loans, 900, 0);
         var cluster = new FixedResults(Map.of(
                 0,
                 List.of(new HeldFunds(0, 30, 60)),

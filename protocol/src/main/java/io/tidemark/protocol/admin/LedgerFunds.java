@@ -7,6 +7,7 @@ import java.util.List;
  * A member's figures as its shard knows them: {@code recordedEquity = pool + collected + sum(loans.outstanding)}.
  *
  * @param withdrawableEquity the equity that counts toward a withdrawal: without pending losses, and unconfirmed or held gains
+ * @param blocked the part of {@code pool} that counts as frozen for live closes, or for margin terms that a gateway lacks
  * @param loans the holders that have a nonzero amount outstanding
  */
 public record LedgerFunds(
@@ -22,7 +23,8 @@ public record LedgerFunds(
         @Cents long pendingMargin,
         @Cents long pool,
         List<Loan> loans,
-        @Cents long withdrawableEquity) {
+        @Cents long withdrawableEquity,
+        @Cents long blocked) {
     /**
      * What a gateway or an engine has been lent: idle, frozen or in transit.
      *

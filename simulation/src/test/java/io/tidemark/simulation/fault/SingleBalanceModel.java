@@ -203,7 +203,9 @@ final class SingleBalanceModel {
                     || (lossCents > 0 && checkFunds(data.getAccountMember(order.account()), lossCents) != Reason.NONE);
             Set<Reason> responses =
                     predictClose(order.account(), order.contract(), !isBuy, order.quantity(), /* lossCents= */ 0);
-            return order.quantity() == 1 && reserves.allowsFirstStep(data.getAccountMember(order.account()))
+            return order.quantity() == 1
+                            && listOrders(order.account()).isEmpty()
+                            && reserves.allowsFirstStep(data.getAccountMember(order.account()))
                     ? Set.of(Reason.NONE)
                     : responses;
         }
