@@ -27,7 +27,8 @@ A gateway refuses a contract whose polls are 2 s old, instead of relaying trades
 ## Costs
 
 A trade adds one element to a ring. A poll reads each side of a book to the mark volume, and allocates nothing. A price set has only the changed contracts, and is encoded once.
-An engine without news and without a product on another engine needs no entry for a poll.
+An engine without news and without a product on another engine needs no entry for a poll. Even so, probes with responses and the polls between engines
+raise the simulator's log entries from 43 to 81 per simulated second (12 seeds, mostly idle clusters).
 
 The median of 39 lots follows the bounce between bid and offer, which the old average of up to 500 lots hid. `PolicyTrial`, small preset, 15,000 orders/s, 12 seeds, mean and range:
 
@@ -54,4 +55,5 @@ The guess that hysteresis would remove the extra requests was wrong, so the plai
 
 - The import first lost the marks of contracts on other engines than the owner: 0.1.0 sent them to no engine, and later releases skipped an unresponsive one. Each engine now sends them once after an upgrade (`ImportedMarksTest`).
 - A settlement at the marks could overtake a mark that waited for its contract's listing. Its probe now waits for marks in progress (`MarkOrderTest`).
+- The owner first stopped polling an engine whose contracts had expired. During a stalled settlement, gateways then refused those contracts as stale (simulator seed 5400661).
 - Two simulator tests audited replicas' directories without their write-ahead logs. That went unnoticed while idle engines committed almost nothing.

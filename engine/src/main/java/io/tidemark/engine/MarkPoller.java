@@ -37,7 +37,7 @@ final class MarkPoller {
     private final ContractReportDecoder reportDecoder = new ContractReportDecoder();
     private final PollResponseDecoder responseDecoder = new PollResponseDecoder();
 
-    /** This engine, and those with an unexpired contract of an owned product. */
+    /** This engine, and those with a contract of an owned product. An expired one counts, because gateways learn of its expiry later. */
     private int[] polledEngines = {};
 
     // By engine: the log times of its unanswered and its last answered poll, and its event count in that response.
@@ -68,7 +68,6 @@ final class MarkPoller {
 
     void selectEngines(ReferenceData data) {
         BitSet engines = IntStream.of(table.getOwnedContracts())
-                .filter(contract -> !data.isExpired(contract))
                 .map(contract -> data.getContract(contract).engine())
                 .collect(BitSet::new, BitSet::set, BitSet::or);
         engines.set(engine);

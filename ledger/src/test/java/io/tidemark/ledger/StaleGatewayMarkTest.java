@@ -291,6 +291,18 @@ class StaleGatewayMarkTest {
     }
 
     @Test
+    void expiringContractStaysCurrentUntilTheGatewayLearnsOfTheExpiry() {
+        market.exchange.sendCommand(new Command.Settle(
+                null, List.of(), null, true, List.of(new Command.Expiry("BACK", 100 * Prices.ONE))));
+        // The probe and its responses take two steps. Shard 1 then cannot settle, so the gateway keeps the old day.
+        cluster.runStep();
+        cluster.cutChannel(leadEngine, cluster.layout.getShardGroup(1));
+        cluster.runFor(CORRECTION_CYCLE.multipliedBy(2));
+
+        assertThat(market.exchange.getStatus(sendSmallOrder())).isEqualTo("cancelled expired");
+    }
+
+    @Test
     void ownersPollsAgeByTheTimeThatItsChangeOfLeaderOmits() {
         cluster.runFor(CORRECTION_CYCLE);
         partitionGroups(leadEngine, backEngine);

@@ -105,13 +105,13 @@ final class ProgressCheck {
         ReferenceData data = exchange.getOpeningBooks().referenceData();
         for (int member = 0; member < data.getMemberCount(); member++) {
             if (isConverged(getOwnerGroup(member)) && !needsHeldGains(member) && areMembersMarksPolled(member)) {
-                verifyRequestIsDecided(cluster.workload.createSmallestWithdrawal(member), "withdrawals");
+                verifyRequestIsDecided(cluster.workload.createSmallestWithdrawal(member), member, "withdrawals");
             }
         }
         for (int account = 0; account < data.getAccountCount(); account++) {
             SimulatedRequest.NewOrder order = cluster.workload.drawSmallestOrder(account);
             if (canDecideOrder(order, data)) {
-                verifyRequestIsDecided(order, "orders");
+                verifyRequestIsDecided(order, data.getAccountMember(order.account()), "orders");
             }
         }
     }
@@ -139,10 +139,11 @@ final class ProgressCheck {
         cluster.addCount("checks of settings during a fault", 1);
     }
 
-    private void verifyRequestIsDecided(SimulatedRequest request, String kind) {
+    private void verifyRequestIsDecided(SimulatedRequest request, int member, String kind) {
         Call call = cluster.sendRequest(request);
         waitUntil(request + " gets a response", call::isAnswered);
-        if (call.getReason() == Reason.CREDIT_UNAVAILABLE || call.getReason() == Reason.ENGINE_UNAVAILABLE) {
+        // The shard withholds the losses that a stale mark can hide.
+        if ((call.getReason() == Reason.CREDIT_UNAVAILABLE && areMembersMarksPolled(member)) || call.getReason() == Reason.ENGINE_UNAVAILABLE) {
             throw Invariant.createViolation("no false reject while the groups that it needs are connected: " + call);
         }
         cluster.addCount("checks of " + kind + " during a fault", 1);
@@ -189,7 +190,7 @@ final class ProgressCheck {
                         .allMatch(shard -> topology.isConnected(gateway, shard) && isConverged(shard));
     }
 
-    /** A withdrawal needs the marks of the contracts that the member has held or traded. */
+    /** Covers the contracts that the member has held or traded. */
     private boolean areMembersMarksPolled(int member) {
         ReferenceData data = exchange.getReferenceData();
         PositionStore carried =
