@@ -292,8 +292,8 @@ class StaleGatewayMarkTest {
 
     @Test
     void expiringContractStaysCurrentUntilTheGatewayLearnsOfTheExpiry() {
-        market.exchange.sendCommand(new Command.Settle(
-                null, List.of(), null, true, List.of(new Command.Expiry("BACK", 100 * Prices.ONE))));
+        market.exchange.sendCommand(
+                new Command.Settle(null, List.of(), null, true, List.of(new Command.Expiry("BACK", 100 * Prices.ONE))));
         // The probe and its responses take two steps. Shard 1 then cannot settle, so the gateway keeps the old day.
         cluster.runStep();
         cluster.cutChannel(leadEngine, cluster.layout.getShardGroup(1));

@@ -143,7 +143,8 @@ final class ProgressCheck {
         Call call = cluster.sendRequest(request);
         waitUntil(request + " gets a response", call::isAnswered);
         // The shard withholds the losses that a stale mark can hide.
-        if ((call.getReason() == Reason.CREDIT_UNAVAILABLE && areMembersMarksPolled(member)) || call.getReason() == Reason.ENGINE_UNAVAILABLE) {
+        if ((call.getReason() == Reason.CREDIT_UNAVAILABLE && areMembersMarksPolled(member))
+                || call.getReason() == Reason.ENGINE_UNAVAILABLE) {
             throw Invariant.createViolation("no false reject while the groups that it needs are connected: " + call);
         }
         cluster.addCount("checks of " + kind + " during a fault", 1);
