@@ -59,7 +59,7 @@ class AllocationPolicyTest {
 
     @Test
     @ExpectedToFail(
-            value = "B560: a member in a margin call is refused closes in several spreads that its requirement allows",
+            value = "B570: a member in a margin call is refused closes in several spreads that its requirement allows",
             withExceptions = AssertionError.class)
     void priceMoveCausesAtMostOneFalseReject() {
         for (int seed = 1; seed <= 5; seed++) {
@@ -90,7 +90,7 @@ class AllocationPolicyTest {
 
     @Test
     @ExpectedToFail(
-            value = "B540, B561: marks that follow each trade add 5% to the requests, and linear reserves 10%",
+            value = "B540, B571: marks that follow each trade add 5% to the requests, and linear reserves 10%",
             withExceptions = AssertionError.class)
     void hedgedMarketMakersCauseUnderOneRequestInAHundredOrders() {
         for (int seed = 1; seed <= 12; seed++) {
