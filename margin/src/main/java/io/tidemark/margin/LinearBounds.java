@@ -92,7 +92,7 @@ public final class LinearBounds {
         return sum;
     }
 
-    /** @param spreadCredit the portfolio's {@link CreditRanges#getMaxSpreadCredit} */
+    /** Returns what the account's bound adds once to those of its lots. {@code spreadCredit} is {@link CreditRanges#getMaxSpreadCredit}. */
     public long computeSlack(PositionStore held, int account, long spreadCredit) {
         if (isSteep) {
             return spreadCredit;

@@ -13,7 +13,7 @@ import java.util.function.LongUnaryOperator;
 public final class LenderSection {
     private LenderSection() {}
 
-    /** @param addedBlockedAmounts by resource, what its pool blocks beyond the amount of release 0.4.0 */
+    /** Writes {@code lender}. {@code addedBlockedAmounts} gives, by resource, what its pool blocks beyond the amount of release 0.4.0. */
     public static void writeLender(Lender lender, LongUnaryOperator addedBlockedAmounts, DataOutput output)
             throws IOException {
         int[] lastLentEpochs = getField(lender, "lastLentEpoch", int[].class);

@@ -11,6 +11,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -83,12 +84,13 @@ final class ReserveSections {
         Snapshots.writeEach(output, listElements(parked, "parkedAccounts"), element -> {
             var account = (AccountState) element;
             output.writeInt(account.index);
-            Snapshots.writeEach(output, account.queue.listRequests(), request -> {
+            var queue = Objects.requireNonNull(account.queue);
+            Snapshots.writeEach(output, queue.listRequests(), request -> {
                 byte[] bytes = toBytes(request::writeSnapshot);
                 output.write(bytes, 0, REQUEST_ESTIMATE_OFFSET);
                 output.write(bytes, REQUEST_ESTIMATE_OFFSET + 1, bytes.length - REQUEST_ESTIMATE_OFFSET - 1);
             });
-            output.writeLong(account.queue.progressTimeNs);
+            output.writeLong(queue.progressTimeNs);
         });
     }
 
