@@ -117,6 +117,11 @@ final class AccountState {
         previousDayOrderId = getHighestOrderId();
     }
 
+    /** Follows the rejection of an undecided order. Its id must not make a lower one of this trading day look like an earlier day's. */
+    void limitPreviousDayOrderId() {
+        previousDayOrderId = Math.min(previousDayOrderId, getHighestOrderId());
+    }
+
     /** Starts the order ids again, if the account has had no order accepted on this trading day, and has no live order with a client's id. */
     boolean tryRestartOrderIds() {
         if (lastOrderId > previousDayOrderId || lastPositiveSlot != OrderTable.NO_SLOT) {

@@ -286,6 +286,7 @@ final class OrderLifecycle {
         long releasedCents = releaseAll(order, account);
         if (order.isUndecided) {
             endUndecidedState(order, account);
+            account.limitPreviousDayOrderId();
             events.emitRejected(
                     account, order, report.reason() == Reason.NONE ? order.getCancelReason() : report.reason());
         } else if (report.reason() == Reason.NONE) {

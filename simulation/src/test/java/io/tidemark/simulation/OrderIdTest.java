@@ -53,6 +53,23 @@ class OrderIdTest extends ScriptedTest {
                 .containsExactly("accepted 1", "rejected 1 duplicate_order_id", "cancelled 1 expired", "accepted 1");
     }
 
+    /** B630: the rejected order of the earlier day has a higher id than the orders of the new day. */
+    @Test
+    void orderThatIsUndecidedAtASettlementLetsNoIdRepeatOnTheNextDay() {
+        assertSucceeds(createDeposit("1000000"), createBuy(1, 20, "99"), createBid(5));
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+        Call undecided = exchange.sendRequest(createBid(100, /* quantity= */ 40));
+        runForMs(100);
+        assertResponse(createSettlement(), Reason.NONE);
+        assertThat(exchange.getEvents()).noneMatch(event -> event.orderId() == 100);
+        healFaults();
+        assertThat(undecided.getReason()).isEqualTo(Reason.MEMBER_POSITION_LIMIT);
+
+        assertSucceeds(createBid(6), createCancel(createBid(6)));
+
+        assertDuplicate(6, 6);
+    }
+
     private void assertDuplicate(long orderId, long expectedHighestId) {
         assertResponse(createBid(orderId), Reason.DUPLICATE_ORDER_ID);
         assertThat(exchange.getEvents()).last().returns(expectedHighestId, AuditedEvent::tradeId);
@@ -63,7 +80,11 @@ class OrderIdTest extends ScriptedTest {
     }
 
     private static SimulatedRequest.NewOrder createBid(long orderId) {
+        return createBid(orderId, /* quantity= */ 1);
+    }
+
+    private static SimulatedRequest.NewOrder createBid(long orderId, long quantity) {
         return new SimulatedRequest.NewOrder(
-                0, orderId, 0, Side.BUY, Effect.OPEN, 1, Prices.parse("99"), TimeInForce.DAY);
+                0, orderId, 0, Side.BUY, Effect.OPEN, quantity, Prices.parse("99"), TimeInForce.DAY);
     }
 }
