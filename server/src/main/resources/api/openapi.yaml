@@ -697,7 +697,7 @@ components:
       in: header
       description: >-
         `SENDER:NUMBER`, with a number that increases with each decision. Of a user's changes with one sender, the highest
-        number stands, in whichever order they arrive.
+        number stands, in whichever order they arrive. Requires `Tidemark-Ledger-Time`.
       schema: { type: string, pattern: '^[!-~]{1,128}:[0-9]+$' }
   responses:
     Completed:

@@ -58,8 +58,7 @@ async function runLimitedQuery(sendQuery) {
 export function putJson(path, body, { key, decisionTime, decisionOrder }, signal) {
   const headers = {
     'Idempotency-Key': key,
-    'Tidemark-Decision-Order': decisionOrder,
-    ...(decisionTime && { [LEDGER_TIME_HEADER]: decisionTime }),
+    ...(decisionTime && { [LEDGER_TIME_HEADER]: decisionTime, 'Tidemark-Decision-Order': decisionOrder }),
   };
   return sendRequest(path, { method: 'PUT', body: JSON.stringify(body), signal }, headers);
 }

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LeaderTime;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.AdminCallDecoder;
 import io.tidemark.protocol.wire.AdminReplyEncoder;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -22,6 +27,9 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -31,6 +39,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(30)
 class OperatorClientTest {
+    private static final long LEDGER_TIME_NS = TimeUnit.HOURS.toNanos(1);
+    private static final Command RELEASE = new Command.SetKillSwitch(Scope.MEMBER, "M1", /* engaged= */ false);
+
     @AutoClose
     private final ScriptedGroup group = new ScriptedGroup();
 
@@ -119,6 +130,38 @@ class OperatorClientTest {
         }
     }
 
+    /** B632: a later command of the process may apply while the query of the ledger's time is delayed. */
+    @Test
+    void decisionTimeExcludesTheDelayOfItsQuery() throws Exception {
+        long delayMs = 50;
+        var submission = new FutureTask<>(() -> new RiskDesk(client).submitCommand("release", RELEASE));
+        new Thread(submission).start();
+        long callId = group.firstLeader.expectMessage(new AdminCallDecoder()).correlationId();
+        Thread.sleep(delayMs);
+        sendReply(group.firstLeader, callId, AdminStatus.OK, AdminJson.write(LEDGER_TIME_NS));
+
+        assertThat(completeSubmission(submission).decisionTimeNs())
+                .isLessThanOrEqualTo(LEDGER_TIME_NS - TimeUnit.MILLISECONDS.toNanos(delayMs));
+    }
+
+    /** B633: a number from the time of the call would rank it above the process's commands since {@code decisionTimeNs}. */
+    @Test
+    void commandThatWasDecidedEarlierHasNoDecisionOrder() throws Exception {
+        var submission =
+                new FutureTask<>(() -> new RiskDesk(client).executeCommand("release", RELEASE, LEDGER_TIME_NS));
+        new Thread(submission).start();
+
+        assertThat(completeSubmission(submission))
+                .isEqualTo(new LedgerRequest.Submit("release", RELEASE, LEDGER_TIME_NS, /* decisionOrder= */ null));
+    }
+
+    private LedgerRequest.Submit completeSubmission(Future<Change> submission) throws Exception {
+        var change = new Change(1, "operator", "release", "description", Change.Status.COMPLETED, "");
+        Object request = respondToCall(group.firstLeader, AdminStatus.OK, AdminJson.write(change));
+        assertThat(submission.get()).isEqualTo(change);
+        return (LedgerRequest.Submit) request;
+    }
+
     /** Returns the request of the next call. */
     private static Object respondToCall(ScriptedNode leader, AdminStatus status, byte[] body)
             throws InterruptedException {
@@ -126,10 +169,14 @@ class OperatorClientTest {
         long callId = call.correlationId();
         byte[] json = new byte[call.requestLength()];
         call.getRequest(json, 0, json.length);
+        sendReply(leader, callId, status, body);
+        return AdminJson.read(json, AdminRequest.class);
+    }
+
+    private static void sendReply(ScriptedNode leader, long callId, AdminStatus status, byte[] body) {
         leader.sendMessage(
                 new AdminReplyEncoder(),
                 reply -> reply.correlationId(callId).status(status).putBody(body, 0, body.length));
-        return AdminJson.read(json, AdminRequest.class);
     }
 
     private static TransferDecoder openSessionAndExpectTransfer(ScriptedNode leader) throws InterruptedException {

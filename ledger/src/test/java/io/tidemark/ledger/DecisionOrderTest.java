@@ -9,6 +9,7 @@ import io.tidemark.protocol.admin.DecisionOrder;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,22 @@ class DecisionOrderTest {
                 .isEqualTo(Change.Status.COMPLETED);
         assertThat(submitCommand(new Command.SetProductMark("X2", price), new DecisionOrder("A", 1)))
                 .isEqualTo(Change.Status.REJECTED);
+    }
+
+    /** B631: a repetition of these commands must not report that they are in force. */
+    @Test
+    void settlementSupersedesOnlyTheSettingsOfItsTradingDay() {
+        Command exemption = new Command.SetCloseExemption("SMALL", /* exempt= */ true);
+        Command mark = new Command.SetMark("X1", Prices.parse("101"));
+        List<Command> commands = List.of(exemption, mark, createKillSwitch(true));
+        commands.forEach(exchange::executeCommand);
+        assertThat(commands).map(getLedger()::isSuperseded).containsExactly(false, false, false);
+
+        exchange.executeCommand(Command.Settle.createAtMarks());
+        assertThat(commands).map(getLedger()::isSuperseded).containsExactly(true, true, false);
+
+        exchange.executeCommand(exemption);
+        assertThat(commands).map(getLedger()::isSuperseded).containsExactly(false, true, false);
     }
 
     private Change.Status submitCommand(Command command, @Nullable DecisionOrder order) {

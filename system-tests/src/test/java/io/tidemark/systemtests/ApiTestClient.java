@@ -33,7 +33,11 @@ public record ApiTestClient(NodeReport node, String token, Map<String, String> h
     }
 
     ApiTestClient withKey(String key) {
-        return new ApiTestClient(node, token, Map.of("Idempotency-Key", key));
+        return withHeaders(Map.of("Idempotency-Key", key));
+    }
+
+    ApiTestClient withHeaders(Map<String, String> newHeaders) {
+        return new ApiTestClient(node, token, newHeaders);
     }
 
     public JsonNode readJson(String path) throws Exception {

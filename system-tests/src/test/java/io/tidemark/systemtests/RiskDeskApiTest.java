@@ -1,5 +1,7 @@
 package io.tidemark.systemtests;
 
+import static io.tidemark.server.api.ChangeRoutes.DECISION_ORDER_HEADER;
+import static io.tidemark.server.api.ChangeRoutes.LEDGER_TIME_HEADER;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -165,6 +167,23 @@ class RiskDeskApiTest {
                         .asInt())
                 .isEqualTo(500);
         assertThat(readPages("/changes?limit=2&", "key")).containsSubsequence("size-1", "2", "1");
+    }
+
+    /** B634: by the node's own time, a delayed request would count as the later decision. */
+    @Test
+    void decisionOrderRequiresTheLedgerTimeAndOutranksTheArrival() throws Exception {
+        String path = "/kill-switches/group/G8";
+        String time = operator.readJson("/ledger-time").get("ledger_time").asString();
+        operator.withHeaders(Map.of(DECISION_ORDER_HEADER, "program:2", LEDGER_TIME_HEADER, time))
+                .expectStatus(200, "PUT", path, "{'engaged':true}");
+
+        operator.withHeaders(Map.of(DECISION_ORDER_HEADER, "program:1", LEDGER_TIME_HEADER, time))
+                .expectStatus(422, "PUT", path, "{'engaged':false}");
+        JsonNode response = operator.withHeaders(Map.of(DECISION_ORDER_HEADER, "program:1"))
+                .expectStatus(400, "PUT", path, "{'engaged':false}");
+
+        assertThat(response.get("error").asString()).contains(DECISION_ORDER_HEADER, LEDGER_TIME_HEADER);
+        operator.expectStatus(200, "PUT", path, "{'engaged':false}");
     }
 
     @Test

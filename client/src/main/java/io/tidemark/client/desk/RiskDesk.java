@@ -62,8 +62,11 @@ public final class RiskDesk extends MemberQueries {
 
     /** Commits {@code command} once per {@code key}, without waiting for it to be in force. */
     public Change submitCommand(String key, Command command) throws IOException {
-        DecisionOrder order = createDecisionOrder();
-        return calls.callAuthority(new LedgerRequest.Submit(key, command, readLedgerTime(), order));
+        long startNs = System.nanoTime();
+        var order = new DecisionOrder(SENDER, DECISION_COUNT.incrementAndGet());
+        // The query can be delayed behind a later command too.
+        long decisionTimeNs = Math.max(0, readLedgerTime() - (System.nanoTime() - startNs));
+        return calls.callAuthority(new LedgerRequest.Submit(key, command, decisionTimeNs, order));
     }
 
     /** Returns the time against which shard 0 detects a command that a later one has overtaken. */
@@ -79,18 +82,17 @@ public final class RiskDesk extends MemberQueries {
         return awaitCompletion(submitCommand(key, command));
     }
 
-    /** Like {@link #executeCommand(String, Command)}, for a command that was decided at an earlier {@link #readLedgerTime}. */
+    /**
+     * Like {@link #executeCommand(String, Command)}, for a command that was decided at an earlier {@link #readLedgerTime}. This
+     * process's commands since then count as another sender's.
+     */
     public Change executeCommand(String key, Command command, long decisionTimeNs) throws IOException {
-        return executeCommand(new LedgerRequest.Submit(key, command, decisionTimeNs, createDecisionOrder()));
+        return executeCommand(new LedgerRequest.Submit(key, command, decisionTimeNs, /* decisionOrder= */ null));
     }
 
     /** Like {@link #executeCommand(String, Command)}, for a command that another sender has decided. */
     public Change executeCommand(LedgerRequest.Submit request) throws IOException {
         return awaitCompletion(calls.callAuthority(request));
-    }
-
-    private static DecisionOrder createDecisionOrder() {
-        return new DecisionOrder(SENDER, DECISION_COUNT.incrementAndGet());
     }
 
     private Change awaitCompletion(Change submitted) throws IOException {

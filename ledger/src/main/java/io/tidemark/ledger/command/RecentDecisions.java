@@ -65,14 +65,16 @@ public final class RecentDecisions {
         }
     }
 
-    /** Returns whether the latest change of one of the settings of {@code command} was a different command. */
+    /** Returns whether the latest change of one of the settings of {@code command} was a different command, or a settlement. */
     public boolean isOverwritten(Command command, ReferenceData referenceData) {
+        int checksum = ParsedCommand.computeChecksum(command);
+        long dayStartNs = isBoundToTradingDay(command)
+                ? decisionsBySetting.getOrDefault(TRADING_DAY, Decision.NONE).timeNs()
+                : Long.MIN_VALUE;
         return listSettings(command, referenceData).stream()
                 .map(decisionsBySetting::get)
                 .filter(Objects::nonNull)
-                .map(Decision::checksum)
-                .distinct()
-                .anyMatch(checksum -> checksum != ParsedCommand.computeChecksum(command));
+                .anyMatch(decision -> decision.checksum() != checksum || decision.timeNs() < dayStartNs);
     }
 
     /** Records a command that takes effect, other than a settlement. */

@@ -213,6 +213,10 @@ public final class ChangeRoutes {
         Optional<Long> requestedTimeNs = call.parseHeader(LEDGER_TIME_HEADER, ApiCall::parseInteger);
         DecisionOrder order =
                 call.parseHeader(DECISION_ORDER_HEADER, DecisionOrder::parse).orElse(null);
+        if (order != null && requestedTimeNs.isEmpty()) {
+            throw new InvalidInputException(
+                    "header " + DECISION_ORDER_HEADER + " requires header " + LEDGER_TIME_HEADER);
+        }
         long decisionTimeNs = requestedTimeNs.isPresent()
                 ? requestedTimeNs.get()
                 : call.getDesk().readLedgerTime();
