@@ -18,6 +18,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
@@ -45,8 +46,6 @@ import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LeaseSuspensionDecoder;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
-import io.tidemark.protocol.wire.MarkDecoder;
-import io.tidemark.protocol.wire.MarkProbeDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
@@ -54,6 +53,8 @@ import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
+import io.tidemark.protocol.wire.PollAgesDecoder;
+import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenAfterFillsDecoder;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
@@ -161,7 +162,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
         settings = new ExchangeSettings(exchange.referenceData());
         holder = new Holder(index, layout, opening, policy, outbox, this::onClaimResolved);
         leases = new HeldLeases(layout, outbox, writer);
-        markProbes = new MarkProbes(layout, outbox, writer);
         accounts = new AccountStates(index, layout, settings, holder);
         int expectedSliceCount = Math.max(
                 BASE_RESERVED_SLICE_COUNT,
@@ -172,6 +172,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         positions = new Positions(exchange, accounts);
         orders = new OrderTable(accounts);
         stepPermits = new StepPermits(layout, writer);
+        markProbes = new MarkProbes(layout, contracts, outbox, writer);
         var engines = new EngineChannels(layout, contracts, outbox, markProbes, this::cancelsOnDisconnect);
         pacer = new StepPacer(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         relayedCancels = new RelayedCancels(index, layout, accounts, contracts, orders, pacer, outbox);
@@ -360,14 +361,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void limitOmittedTime(long maxOmittedNs) {
         leases.limitOmittedTime(maxOmittedNs);
-        markProbes.limitOmittedTime(maxOmittedNs);
+        markProbes.probes.limitOmittedTime(maxOmittedNs);
         fixAcceptor.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
     public void onLeaderChange() {
         leases.onLeaderChange();
-        markProbes.onLeaderChange();
+        markProbes.probes.onLeaderChange();
         shedder.onLeaderChange();
         forwarder.onLeaderChange();
         cancelOnDisconnect.onLeaderChange(nowNs);
@@ -415,8 +416,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderAdmittedDecoder.TEMPLATE_ID -> lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case LotsReservedDecoder.TEMPLATE_ID -> lifecycle.onLotsReserved(wrapDecoder(reserved, buffer, offset));
             case OrderFilledDecoder.TEMPLATE_ID -> lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
-            case MarkDecoder.TEMPLATE_ID -> {
-                contracts.onMark(sourceGroup, buffer, offset);
+            case PriceSetDecoder.TEMPLATE_ID -> {
+                contracts.onPriceSet(buffer, offset);
                 reserveReviews.schedulePass();
             }
             case ReserveGrantDecoder.TEMPLATE_ID -> reserves.onGrant(wrapDecoder(reserveGrant, buffer, offset));
@@ -468,7 +469,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long creditDeadlineNs = Math.min(holder.getNextDeadlineNs(), parkedRequests.getNextDeadlineNs());
         long sessionDeadlineNs = Math.min(cancelOnDisconnect.getNextDeadlineNs(), fixAcceptor.getNextDeadlineNs());
         long controlDeadlineNs = Math.min(
-                Math.min(leases.getNextDeadlineNs(), markProbes.getNextDeadlineNs()),
+                Math.min(leases.getNextDeadlineNs(), markProbes.probes.getNextDeadlineNs()),
                 earlyRemovals.getNextDeadlineNs());
         controlDeadlineNs = Math.min(
                 controlDeadlineNs, Math.min(relayedCancels.getNextDeadlineNs(), oversizedOrders.getNextDeadlineNs()));
@@ -636,8 +637,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
             case ExposureQueryDecoder.TEMPLATE_ID ->
                 exposures.onQuery(sourceGroup, wrapDecoder(new ExposureQueryDecoder(), buffer, offset));
-            case MarkProbeDecoder.TEMPLATE_ID -> {
-                markProbes.onMessage(sourceGroup, wrapDecoder(new MarkProbeDecoder(), buffer, offset));
+            case PollAgesDecoder.TEMPLATE_ID -> {
+                markProbes.onResponse(sourceGroup, buffer, offset);
                 parkedRequests.retryLeaseWaits();
             }
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
@@ -740,7 +741,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                     reserveReviews.onChangeEnd(sourceGroup, changeNumber);
                 }
             }
-            default -> throw Invariant.createViolation("a gateway cannot handle message template " + templateId);
+            default ->
+                Invariant.check(
+                        RetiredMessages.isRetired(templateId), "a gateway knows the message template", templateId);
         }
     }
 

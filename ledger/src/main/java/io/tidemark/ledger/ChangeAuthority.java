@@ -131,7 +131,7 @@ final class ChangeAuthority {
             if (!rollout.areAllStagesStarted()) {
                 advanceInOrder(rollout, writerStageCounts, readerStageCounts);
             }
-            if (rollout.isComplete(shard.layout, leases)) {
+            if (rollout.plan.kind() != ChangePlan.Kind.PROBE && rollout.isComplete(shard.layout, leases)) {
                 changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
                 rollouts.remove();
                 // A lost gateway has the terms and the spreads in its channel, but cannot announce them.
@@ -230,7 +230,9 @@ final class ChangeAuthority {
 
     private void checkProbe(ProbedSettlement settlement) {
         Rollout probe = Objects.requireNonNull(rolloutsByNumber.get(settlement.probeNumber()));
-        boolean isAnswered = probe.isComplete(shard.layout, leases);
+        // A settlement at the marks needs the price set of a mark that still waits for its contract's listing.
+        boolean isAnswered = probe.isComplete(shard.layout, leases)
+                && streamRollouts(ChangePlan.Kind.MARK).allMatch(mark -> mark.isComplete(shard.layout, leases));
         if (!isAnswered && shard.getNowNs() < settlement.deadlineNs()) {
             return;
         }

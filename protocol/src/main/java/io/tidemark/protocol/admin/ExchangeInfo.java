@@ -76,6 +76,14 @@ public record ExchangeInfo(
     public record AccountInfo(
             String account, int accountIndex, String member, int memberIndex, int gateway, String group) {}
 
+    /**
+     * The contract that a product's marks follow.
+     *
+     * @param designated whether an operator has chosen the lead
+     * @param idle whether the product's other contracts keep trading while the lead has no trade and no two-sided quote
+     */
+    public record LeadInfo(String product, String lead, boolean designated, boolean idle, long markVolume) {}
+
     public record KillSwitchInfo(Scope scope, String id) {}
 
     public record MemberLocation(int shard, List<Integer> gateways) {}
