@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +84,9 @@ class GatewayOutageTest {
                 buyLot(quoter, "BOTH-0");
                 buyLot(trader, "BOTH-0");
                 buyLot(trader, "BOTH-1");
+                OrderEvent duplicate = trader.placeOrder(Order.createMarket("BOTH-1", 1, "X1", Side.BUY, 1))
+                        .get();
+                assertThat(duplicate.findHighestOrderId()).hasValue(lastOrderId);
                 waitForBookOrders(4);
                 for (NodeReport replica : replicas) {
                     cluster.pauseNode(replica);
@@ -101,8 +106,21 @@ class GatewayOutageTest {
             listener.waitForState(0, false);
             checkClientConnectsAndTrades();
             checkDeskListsTheReachableRows();
+            checkFenceIsLogged();
             assertThat(observer.getTermination()).isNotDone();
         }
+    }
+
+    private void checkFenceIsLogged() throws Exception {
+        Path logFile = cluster.getDirectory()
+                .path()
+                .resolve("logs")
+                .resolve(cluster.awaitLeader("ledger-0").node() + ".log");
+        TestCluster.waitUntil(
+                "the shard logs the fence",
+                () -> Pattern.compile("ledger-0 fenced epoch \\d+ of gateway-0 at ")
+                        .matcher(Files.readString(logFile))
+                        .find());
     }
 
     private void checkEventsOfAnAccountOnANewGatewayArrive() throws Exception {
