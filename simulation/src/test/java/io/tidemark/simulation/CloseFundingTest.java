@@ -845,16 +845,15 @@ class CloseFundingTest {
         }
 
         @Test
-        void marginThatAnotherCloseFreesFundsAStepOnlyOnce() {
+        void marginThatTheMemberHasWithdrawnFundsNoFurtherStep() {
             // A lot of Y then needs 100.
             assertSucceeds(createCommand(new Command.SetMarginRate("Q", 10)));
             assertWithdrawable("990000");
             assertSucceeds(createClose(X1, Side.SELL, 10, "101"));
             assertSucceeds(createCounterOrder(Y, Side.BUY, 9, "100"), createClose(Y, Side.SELL, 9, "100"));
+            assertSucceeds(createWithdrawal("900"));
 
-            // The 900 that Y has freed fund the resting step.
-            assertResponse(createWithdrawal("0.01"), Reason.INSUFFICIENT_FUNDS);
-            assertResponse(createClose(X1, Side.BUY, 20, "99"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createClose(X1, Side.BUY, 19, "99"), Reason.INSUFFICIENT_FUNDS);
         }
     }
 
