@@ -26,6 +26,9 @@ final class FundsMonitor {
     final ReportedExposures exposures;
     final UnreachableEngines unreachableEngines;
 
+    /** The gateways whose first confirmations after an upgrade are missing. Their loans may hold reserves that fills have used. */
+    final BitSet upgradingGateways = new BitSet();
+
     /** Whether a gateway's report arrived in this entry. */
     private boolean hasNewReport;
 

@@ -192,6 +192,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     public void onUpgrade(int sourceVersion) {
         confirmations.onUpgrade();
         termsCredits.onUpgrade();
+        monitor.upgradingGateways.set(0, shard.layout.gatewayCount());
     }
 
     /** Applies a {@code LoggedTransfer}, a {@code LoggedCommand} or a part of one, as {@code AdminCodec} encodes them, or a checkpoint. */
@@ -241,8 +242,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 shard.getCounter(LedgerCounter.CREDIT_RETURNS_TOTAL).increment();
                 shard.lender.onMessage(sourceGroup, buffer, offset);
             }
-            case LeaseRequestDecoder.TEMPLATE_ID ->
+            case LeaseRequestDecoder.TEMPLATE_ID -> {
                 leases.onLeaseRequest(sourceGroup, Messages.wrapDecoder(leaseRequestDecoder, buffer, offset));
+                if (leaseRequestDecoder.actingVersion() >= 5) {
+                    monitor.upgradingGateways.clear(sourceGroup);
+                }
+            }
             default -> onRareMessage(sourceGroup, buffer, offset);
         }
     }
@@ -421,6 +426,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         termsCredits.writeSnapshot(output);
         carriedLosses.writeSnapshot(output);
         monitor.unreachableEngines.writeSnapshot(output);
+        Snapshots.writeBits(output, monitor.upgradingGateways);
         deferrals.writeSnapshot(output);
         changeLog.writeSnapshot(output);
         transfers.writeSnapshot(output);
@@ -451,6 +457,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         termsCredits.readSnapshot(input);
         carriedLosses.readSnapshot(input);
         monitor.unreachableEngines.readSnapshot(input);
+        Snapshots.readBits(input, monitor.upgradingGateways);
         deferrals.readSnapshot(input);
         changeLog.readSnapshot(input);
         transfers.readSnapshot(input);

@@ -89,7 +89,8 @@ final class Shortfall {
         boolean isResponseDue = false;
         for (int gateway = 0; gateway < caps.length; gateway++) {
             int epoch = leases.getLiveEpoch(gateway);
-            if (pool.isSwept(gateway, epoch)) {
+            boolean isUpgrading = monitor.upgradingGateways.get(gateway) && pool.getCommitted(gateway, epoch) > 0;
+            if (pool.isSwept(gateway, epoch) && !isUpgrading) {
                 frozen[gateway].total = Math.min(caps[gateway], pool.getCommitted(gateway, epoch));
                 long unused = frozen[gateway].getUnused();
                 excess = WideSum.clampResult(excess + (countsExcessUse ? unused : Math.max(0, unused)));

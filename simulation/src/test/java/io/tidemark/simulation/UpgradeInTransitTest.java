@@ -91,8 +91,10 @@ class UpgradeInTransitTest {
     private long nowNs;
 
     static LongStream listSeeds() {
-        return LongStream.range(
-                Long.getLong("firstSeed", 0), Long.getLong("firstSeed", 0) + Long.getLong("seedCount", 100));
+        long firstSeed = Long.getLong("firstSeed", 0);
+        // In seed 884, a swept loan holds the reserve of a fill that its gateway lacks.
+        return LongStream.concat(
+                LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 100)), LongStream.of(884));
     }
 
     @BeforeEach

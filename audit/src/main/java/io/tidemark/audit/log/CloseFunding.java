@@ -68,9 +68,8 @@ final class CloseFunding {
         }
         long addedReserve =
                 acceptance.amount() - MarginMath.multiplySaturated(acceptance.quantity(), Math.max(0, sentLotMargin));
-        if (addedReserve < 0 || addedReserve > gateway.getCloseReserve(account)) {
-            return "adds %s to a close reserve of %s"
-                    .formatted(Money.format(addedReserve), Money.format(gateway.getCloseReserve(account)));
+        if (addedReserve < 0) {
+            return "freezes %s less than its loss".formatted(Money.format(-addedReserve));
         }
         return liveCloseCounts.get(account) > 0
                 ? null

@@ -100,6 +100,7 @@ final class CloseSections {
         for (BitSet engines : getField(gatewayPositions, "unreachableEngines", BitSet[].class)) {
             Snapshots.writeBits(output, engines);
         }
+        Snapshots.writeBits(output, /* upgradingGateways */ new BitSet());
     }
 
     private IntStream listAccounts() {
