@@ -70,7 +70,7 @@ final class CloseReserveModel {
     void adoptReserve(int account, long cents) {
         List<OrderedLots> orders = ordersOfAccount.apply(account);
         long stepCents = accountsWithSteps.get(account) ? computeMaxStep(account) : 0;
-        long entryCount = positions.getEntryCount(account) + orders.size();
+        int entryCount = positions.getEntryCount(account) + orders.size();
         long maxCents = entryCount > MAX_SMALL_ENTRY_COUNT
                 ? portfolio.computeOffsetMargin(positions, account)
                 : computeRangeReserve(account, orders);
