@@ -138,7 +138,7 @@ final class CloseReserves {
         }
         long addedNeed = Math.max(0, need - account.getReserve() - account.unfundedReserve);
         if (account.unfundedReserve > 0 && allowsDeficit(account)) {
-            return addedNeed;
+            return Math.max(0, need - account.getReserve() - account.unfundedReserve + account.carriedDeficit);
         }
         return addedNeed == 0 && further.replaced == null && needs.computeOwnNeed(account, further) == 0
                 ? 0

@@ -98,7 +98,8 @@ final class OrderFunding {
         }
         credit.abandonClaim(request, account);
         long deficit = account.unfundedReserve - account.carriedDeficit;
-        long increase = Math.max(0, request.need - account.getReserve() - account.unfundedReserve);
+        // A carried deficit is safe only for the earlier orders, so it counts toward the step.
+        long increase = Math.max(0, request.need - account.getReserve() - deficit);
         request.stepDenial = Reason.NONE;
         return switch (exits.addStep(account, contract, /* isLong= */ !isBuy, lots, deficit, increase)) {
             case ADDED -> {

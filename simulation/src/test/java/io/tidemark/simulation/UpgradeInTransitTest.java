@@ -92,9 +92,10 @@ class UpgradeInTransitTest {
 
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("firstSeed", 0);
-        // In seed 884, a swept loan holds the reserve of a fill that its gateway lacks.
+        // In seed 884, a swept loan holds the reserve of a fill that its gateway lacks. In 1948, a new close could pass
+        // as a step within the carried deficit.
         return LongStream.concat(
-                LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 100)), LongStream.of(884));
+                LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 100)), LongStream.of(884, 1948));
     }
 
     @BeforeEach

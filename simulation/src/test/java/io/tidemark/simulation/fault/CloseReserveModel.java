@@ -31,6 +31,7 @@ final class CloseReserveModel {
     private final PortfolioCalculator portfolio;
     private final IntFunction<List<OrderedLots>> ordersOfAccount;
     private final long[] reserves;
+    private final long[] blockedAmounts;
 
     /** The accounts with a close that passed although its reserve in range mode did not fit. */
     private final BitSet accountsWithSteps = new BitSet();
@@ -45,6 +46,7 @@ final class CloseReserveModel {
         this.portfolio = portfolio;
         this.ordersOfAccount = ordersOfAccount;
         reserves = new long[data.getAccountCount()];
+        blockedAmounts = new long[data.getMemberCount()];
     }
 
     long sumReserves(int member) {
@@ -78,6 +80,20 @@ final class CloseReserveModel {
                 .as("close reserve of account %d with %s", account, orders)
                 .isBetween(computeWorstRise(account, orders) - stepCents, maxCents);
         reserves[account] = cents;
+    }
+
+    long getBlocked(int member) {
+        return blockedAmounts[member];
+    }
+
+    /** The shard blocks at most what the member's reserves lack in range mode. */
+    void adoptBlocked(int member, long cents) {
+        long maxCents = listAccounts(member)
+                .mapToLong(account ->
+                        Math.max(0, computeRangeReserve(account, ordersOfAccount.apply(account)) - reserves[account]))
+                .sum();
+        assertThat(cents).as("blocked funds of member %d", member).isBetween(0L, maxCents);
+        blockedAmounts[member] = cents;
     }
 
     private long computeRangeReserve(int account, List<OrderedLots> orders) {

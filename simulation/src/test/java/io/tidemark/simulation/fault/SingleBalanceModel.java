@@ -117,11 +117,13 @@ final class SingleBalanceModel {
     }
 
     /** Applies the events that one request caused, and checks the close reserves that the gateways then have. */
-    void applyEvents(List<AuditedEvent> events, IntToLongFunction reserveOfAccount) {
+    void applyEvents(List<AuditedEvent> events, IntToLongFunction reserveOfAccount, IntToLongFunction blockedOfMember) {
         events.forEach(this::applyEvent);
         valuation.applyTrades();
         listAccounts(account -> true)
                 .forEach(account -> reserves.adoptReserve(account, reserveOfAccount.applyAsLong(account)));
+        IntStream.range(0, cash.length)
+                .forEach(member -> reserves.adoptBlocked(member, blockedOfMember.applyAsLong(member)));
     }
 
     private long computeUnconfirmedFunds(int member) {
@@ -149,8 +151,9 @@ final class SingleBalanceModel {
             case REPLACED -> {
                 long openLots = event.quantity() - order.filledLots();
                 long lotFreeze = computeLotFreeze(event);
-                boolean keepsFreeze =
-                        event.freezePrice() == order.freezePrice() && event.amount() == openLots * order.lotMargin();
+                boolean keepsFreeze = (!order.isOpening() || event.freezePrice() == order.freezePrice())
+                        && order.isOpening() == (event.effect() == Effect.OPEN)
+                        && event.amount() == openLots * order.lotMargin();
                 putVersion(
                         event,
                         order.filledLots(),
@@ -174,7 +177,8 @@ final class SingleBalanceModel {
 
     long computeAvailable(int member) {
         long recordedEquity = Math.min(cash[member], computeMarkedEquity(member));
-        return Math.max(0, recordedEquity - computeRequirement(member) - computeFrozen(member));
+        return Math.max(
+                0, recordedEquity - computeRequirement(member) - computeFrozen(member) - reserves.getBlocked(member));
     }
 
     long computeRequirement(int member) {

@@ -51,7 +51,8 @@ class SingleBalancePropertyTest {
             model.applyEvents(
                     exchange.getEvents().stream().skip(eventCount).toList(),
                     account -> exchange.getGateway(openingBooks.referenceData().getAccountGateway(account))
-                            .getCloseReserve(account));
+                            .getCloseReserve(account),
+                    member -> exchange.getLedgerFunds(member).blocked());
             for (int member = 0; member < openingBooks.referenceData().getMemberCount(); member++) {
                 assertFundsEqual(exchange, model, member, context + ", member " + member);
             }
