@@ -6,6 +6,6 @@
 
 **Cause.** Not traced. The cancel was sent 150 ms into the overload, so it probably waited behind the orders that the gateway admitted before it began to reject the excess. Whether 0.3.0 has it is unknown, since any new message redraws a seed.
 
-**Fix.** None was tried. The limit of the check is unchanged, so `./tidemark simulate` still fails on that seed.
+**Fix.** None was tried. The limit of the check is unchanged.
 
-**Test.** `FaultSimulationTest.cancelTakesAtMostOneSecondInAnOverloadOfTheDisk` is expected to fail.
+**Test.** The polls of release 0.5.0 have redrawn that seed, so `FaultSimulationTest.cancelTakesAtMostOneSecondInAnOverloadOfTheDisk` now passes. That is no fix.
