@@ -233,7 +233,9 @@ final class ChangeAuthority {
         // A settlement at the marks needs the price set of a mark that still waits for its contract's listing.
         boolean isAnswered = probe.isComplete(shard.layout, leases)
                 && streamRollouts(ChangePlan.Kind.MARK).allMatch(mark -> mark.isComplete(shard.layout, leases));
-        if (!isAnswered && shard.getNowNs() < settlement.deadlineNs()) {
+        String outdatedContract = review.findOutdatedMark(
+                (Command.Settle) settlement.command(), settlement.deadlineNs() - PROBE_TIMEOUT_NS);
+        if ((!isAnswered || outdatedContract != null) && shard.getNowNs() < settlement.deadlineNs()) {
             return;
         }
         probedSettlement = null;
@@ -242,6 +244,11 @@ final class ChangeAuthority {
         ChangePlan plan = planOrReject(probe.key, () -> {
             if (objection != null) {
                 throw new InvalidInputException(objection);
+            }
+            if (outdatedContract != null) {
+                throw new InvalidInputException(
+                        "contract '" + outdatedContract
+                                + "' has no settlement price, and its mark is stale; give its price, or repeat once its product's engines reach each other");
             }
             return planner.createPlan(settlement.command());
         });

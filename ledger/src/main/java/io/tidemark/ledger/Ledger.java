@@ -146,7 +146,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         recorder = new ArchiveRecorder(shard, members, settlement);
         transfers.setAppliedListener(recorder::addTransfer);
         settlement.expiredPositions.setFillListener(recorder::addFill);
-        review = new SettlementReview(shard, marks, members, settlement);
+        review = new SettlementReview(shard, marks, feedMonitor, members, settlement);
         receiver =
                 new ChangeReceiver(shard, marks, members, corrector, limits, settlement, feeds.getGatewayPositions());
         authority = new ChangeAuthority(

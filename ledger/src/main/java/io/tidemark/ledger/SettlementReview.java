@@ -37,6 +37,7 @@ final class SettlementReview {
 
     private final Shard shard;
     private final Marks marks;
+    private final FeedMonitor feeds;
     private final Members members;
     private final Settlement settlement;
 
@@ -46,9 +47,10 @@ final class SettlementReview {
     /** At shard 0, by group: why its latest verdict refuses the settlement. */
     private final NavigableMap<Integer, String> objectionsByGroup = new TreeMap<>();
 
-    SettlementReview(Shard shard, Marks marks, Members members, Settlement settlement) {
+    SettlementReview(Shard shard, Marks marks, FeedMonitor feeds, Members members, Settlement settlement) {
         this.shard = shard;
         this.marks = marks;
+        this.feeds = feeds;
         this.members = members;
         this.settlement = settlement;
     }
@@ -83,6 +85,25 @@ final class SettlementReview {
                     .filter(group -> group != ownGroup)
                     .forEach(group -> shard.outbox.send(group, new UnsafeBuffer(message), 0, message.length));
         }
+    }
+
+    /** Returns a contract that would settle at a mark whose polls precede {@code timeNs}, or null. It probes for newer ones. */
+    @Nullable
+    String findOutdatedMark(Command.Settle command, long timeNs) {
+        ReferenceData data = shard.getReferenceData();
+        BitSet contracts = new BitSet();
+        contracts.set(0, data.getContractCount());
+        command.prices().forEach(row -> contracts.clear(data.requireContract(row.contract())));
+        if (command.expiries() != null) {
+            command.expiries().forEach(row -> contracts.clear(data.requireContract(row.contract())));
+        }
+        String outdatedContract = null;
+        for (int index = contracts.nextSetBit(0); index >= 0; index = contracts.nextSetBit(index + 1)) {
+            if (!data.isExpired(index) && !feeds.probes.requirePolls(index, timeNs)) {
+                outdatedContract = data.getContract(index).name();
+            }
+        }
+        return outdatedContract;
     }
 
     /** Lets the engines match all contracts again. */

@@ -33,10 +33,7 @@ class ProfitFractionsTest {
     void settlementThatTheFirstReleaseBeganConservesCash() {
         TestExchange exchange = TestExchange.createDefault();
         exchange.sendCommand(Command.Settle.createAtMarks());
-        while (!exchange.cluster.getLedger(0).isClosingDay()
-                || !exchange.cluster.getLedger(1).isClosingDay()) {
-            assertThat(exchange.cluster.runStep()).isTrue();
-        }
+        runUntilClosing(exchange.cluster, 0, 1);
         addFractions(exchange, 156_250);
 
         upgradeShards(exchange.cluster);
@@ -50,9 +47,7 @@ class ProfitFractionsTest {
         TestExchange exchange = TestExchange.createDefault();
         TestCluster cluster = exchange.cluster;
         exchange.sendCommand(Command.Settle.createAtMarks());
-        for (int step = 0; step < 100 && !cluster.getLedger(1).isClosingDay(); step++) {
-            cluster.runStep();
-        }
+        runUntilClosing(cluster, 0, 1);
         addFractions(exchange, 156_250);
         cluster.cutChannel(cluster.layout.getEngineGroup(0), cluster.layout.getShardGroup(1));
         cluster.runFor(Duration.ofMillis(100));
@@ -77,9 +72,7 @@ class ProfitFractionsTest {
                 members.size());
         TestCluster cluster = exchange.cluster;
         exchange.sendCommand(Command.Settle.createAtMarks());
-        while (!cluster.getLedger(1).isClosingDay() || !cluster.getLedger(2).isClosingDay()) {
-            assertThat(cluster.runStep()).isTrue();
-        }
+        runUntilClosing(cluster, 1, 2);
         for (int shard = 0; shard < members.size(); shard++) {
             int member = shard;
             cluster.changeLedger(
@@ -151,5 +144,15 @@ class ProfitFractionsTest {
         assertThat(exchange.getStatement("SMALL", 1).profit())
                 .isEqualTo(-exchange.getStatement("LARGE", 1).profit())
                 .isBetween(Math.floorDiv(profit, 100), Math.floorDiv(profit, 100) + 1);
+    }
+
+    private static void runUntilClosing(TestCluster cluster, int firstShard, int secondShard) {
+        for (int step = 0;
+                !cluster.getLedger(firstShard).isClosingDay()
+                        || !cluster.getLedger(secondShard).isClosingDay();
+                step++) {
+            assertThat(step).isLessThan(100);
+            cluster.runStep();
+        }
     }
 }
