@@ -1,4 +1,4 @@
-# Withdrawals at the worst profit, and shards without marks (B333, B334, B502)
+# Withdrawals at the worst profit, and shards without marks (B333, B334, B502, B651, B657)
 
 ## Problem
 
@@ -42,6 +42,12 @@ The rule withholds more. From `UnconfirmedGainsTest`, after a fall from 100 to 9
 - **One probe instead of two.** The response to a price probe follows the engine's fills, so `FeedProbe` went. Withdrawals, shortfalls and denials then waited
   up to 100 ms for a periodic poll, until a shard's probe could start an early one.
 - **A hold that missed wider limits.** Holds were refreshed only while an engine was stale, and not when only a contract's polls were. A test of a partition between two engines shows it.
+- **A settlement at stale marks (B651).** Shard 0 could reach every engine while the lead's engine could not reach the owner, and settled at the old mark.
+  The probe now also waits for polls of each contract without a price, and the command is rejected after 3 s.
+- **An overstated promise (B657).** Collusive fills add no profit, but the requirement counts at the marks. Partners who move a short's mark from 100 to 80 free a fifth of its margin. The manual says so now; the rule is unchanged.
+- **Channels that are never empty.** Polls and delayed acknowledgements both have a period of 100 ms, so a polling engine had an empty backlog in under 1% of 2,600 samples.
+  `RandomFaultTest` timed out waiting for that, and the end of a replay and `cluster start` used the same signal. A shorter delay of acknowledgements would only have made an empty backlog more likely.
+  A node's status now has the age of its oldest unacknowledged message, so a caller waits exactly for what was sent before it began.
 
 ## The hold (B502)
 

@@ -129,6 +129,7 @@
     <field name="release" id="13" type="ReleaseName" sinceVersion="2" description="Such as 0.2.0"/>
     <field name="contractVersion" id="14" type="int64" sinceVersion="3" description="If it exceeds that of the Directory, a contract has changed"/>
     <field name="requiresRestore" id="15" type="Flag" sinceVersion="5" description="A group has lost committed entries, so no group commits until the cluster is restored"/>
+    <field name="channelBacklogAgeNs" id="16" type="int64" sinceVersion="5" description="At least the age of the oldest unacknowledged message to another group, or 0"/>
   </sbe:message>
 
   <!-- To a leader, before any RequestBatch or Transfer. Answered by SessionOpened, or by the NodeStatus redirect. It

@@ -249,6 +249,12 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return state.getChannels().getBacklogBytes() - channels.getUnloggedAckBytes();
     }
 
+    /** See {@link ChannelTransport#sampleBacklogAgeNs}. */
+    public long sampleChannelBacklogAgeNs() {
+        return channels.sampleBacklogAgeNs(
+                state.getChannels(), environment.clock().nanoTime());
+    }
+
     /** See {@link ReplicatedLog#getCommitLatencyNs}. */
     public long getCommitLatencyNs() {
         return log.getCommitLatencyNs();

@@ -1,6 +1,7 @@
 package io.tidemark.replication;
 
 import static io.tidemark.replication.SequenceMachine.GROUP_COUNT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.log.LogConfig;
@@ -31,6 +32,28 @@ class ReplicaCommitTest {
         cluster.simulation.healFaults();
 
         cluster.waitUntil(() -> cluster.getMachine(1).receivedCounts[0] == 1, 20);
+    }
+
+    @Test
+    void backlogAgeShowsDeliveryOnAChannelThatIsNeverEmpty() {
+        SimulatedNode<SequenceMachine> sender = cluster.waitForLeader(1);
+        assertThat(sendPeriodicMessages(sender)).isLessThan(MILLISECONDS.toNanos(250));
+        assertThat(sender.getReplica().getChannelBacklogBytes()).isPositive();
+
+        pauseFollowers();
+
+        assertThat(sendPeriodicMessages(sender)).isGreaterThan(MILLISECONDS.toNanos(450));
+    }
+
+    /** Returns the age of the sender's backlog after 500 ms. */
+    private long sendPeriodicMessages(SimulatedNode<SequenceMachine> sender) {
+        long ageNs = 0;
+        for (int count = 0; count < 25; count++) {
+            cluster.sendMessages(1, 0, 1, 8);
+            cluster.runForMs(20);
+            ageNs = sender.getReplica().sampleChannelBacklogAgeNs();
+        }
+        return ageNs;
     }
 
     /** The leader's probe on a new connection carries an acknowledgement. */

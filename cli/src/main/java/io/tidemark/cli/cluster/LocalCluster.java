@@ -256,16 +256,20 @@ public final class LocalCluster {
 
     /**
      * Orders are rejected until the groups that started first have had their probes answered by the others. A probe and its response
-     * are in different leaders' backlogs, so all must be empty twice. Under load they may never be, hence the timeout.
+     * are in different leaders' backlogs, so all must be delivered twice. A group may be unreachable, hence the timeout.
      */
     private void awaitIdleChannels() throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + IDLE_CHANNELS_TIMEOUT.toNanos();
         try (NodeProbe probe = cluster.openProbe()) {
-            for (int idleCount = 0; idleCount < 2 && System.nanoTime() - deadlineNs < 0; ) {
+            long roundStartNs = System.nanoTime();
+            for (int roundCount = 0; roundCount < 2 && System.nanoTime() - deadlineNs < 0; ) {
                 Thread.sleep(POLL_INTERVAL.toMillis());
-                boolean isIdle = probe.queryLeaders(STATUS_TIMEOUT).values().stream()
-                        .allMatch(leader -> leader.channelBacklogBytes() == 0);
-                idleCount = isIdle ? idleCount + 1 : 0;
+                long elapsedNs = System.nanoTime() - roundStartNs;
+                if (probe.queryLeaders(STATUS_TIMEOUT).values().stream()
+                        .allMatch(leader -> leader.hasDeliveredAllOlderThan(elapsedNs))) {
+                    roundCount++;
+                    roundStartNs = System.nanoTime();
+                }
             }
         }
     }

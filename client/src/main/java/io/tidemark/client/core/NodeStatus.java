@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.NodeStatusDecoder;
  * @param channelBacklogBytes sent to other groups and not yet acknowledged; 0 for a member
  * @param eventPosition of a gateway's next account event; 0 for a member
  * @param requiresRestore a group has lost committed entries, so no group commits until the cluster is restored
+ * @param channelBacklogAgeNs at least the age of the oldest unacknowledged message, which repeated queries tighten; 0 for a member
  */
 public record NodeStatus(
         long pid,
@@ -20,7 +21,13 @@ public record NodeStatus(
         long eventPosition,
         String release,
         long contractVersion,
-        boolean requiresRestore) {
+        boolean requiresRestore,
+        long channelBacklogAgeNs) {
+    /** Returns whether other groups have acknowledged all but the messages of the last {@code durationNs}. Polls keep some channels from ever being empty. */
+    public boolean hasDeliveredAllOlderThan(long durationNs) {
+        return channelBacklogAgeNs <= durationNs;
+    }
+
     static NodeStatus decode(NodeStatusDecoder status) {
         return new NodeStatus(
                 status.pid(),
@@ -32,6 +39,7 @@ public record NodeStatus(
                 status.eventPosition(),
                 status.actingVersion() < NodeStatusDecoder.releaseSinceVersion() ? "0.1.0" : status.release(),
                 status.contractVersion(),
-                status.requiresRestore() == Flag.TRUE);
+                status.requiresRestore() == Flag.TRUE,
+                Math.max(0, status.channelBacklogAgeNs()));
     }
 }

@@ -41,6 +41,10 @@ final class ChannelLink {
         silence = new SilenceMonitor(context.config());
     }
 
+    long sampleBacklogAgeNs(long nowNs) {
+        return sender.sampleBacklogAgeNs(nowNs);
+    }
+
     long getUnloggedAckBytes() {
         return sender.getUnloggedAckBytes();
     }

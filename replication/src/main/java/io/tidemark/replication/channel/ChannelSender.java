@@ -17,6 +17,11 @@ final class ChannelSender {
     private boolean isAckVerified;
     private long nextFlushNs = Long.MIN_VALUE;
 
+    // The end of the backlog at a query of its age, and the time of the last such sample that has been acknowledged.
+    private long sampledPosition = Long.MIN_VALUE;
+    private long sampleTimeNs = Long.MIN_VALUE / 2;
+    private long acknowledgedTimeNs = Long.MIN_VALUE / 2;
+
     ChannelSender(int destinationGroup, LeaderContext context) {
         this.destinationGroup = destinationGroup;
         this.context = context;
@@ -73,6 +78,16 @@ final class ChannelSender {
 
     long getUnloggedAckBytes() {
         return Math.max(0, ackPosition - backlog.getStartPosition());
+    }
+
+    /** Returns an upper bound of the age of the oldest unacknowledged message. Each call samples the backlog, so repeated calls tighten it. */
+    long sampleBacklogAgeNs(long nowNs) {
+        if (ackPosition >= sampledPosition) {
+            acknowledgedTimeNs = sampleTimeNs;
+            sampledPosition = backlog.getEndPosition();
+            sampleTimeNs = nowNs;
+        }
+        return hasUnacknowledgedMessages() ? nowNs - acknowledgedTimeNs : 0;
     }
 
     void rewind() {

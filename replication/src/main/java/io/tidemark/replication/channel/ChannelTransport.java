@@ -73,6 +73,20 @@ public final class ChannelTransport implements Network.Listener {
         return byteCount;
     }
 
+    /** Returns an upper bound of the age of the oldest message that this leader does not know to be acknowledged, or 0 if there is none. */
+    public long sampleBacklogAgeNs(ChannelState state, long nowNs) {
+        long ageNs = 0;
+        for (int group = 0; group < links.length; group++) {
+            ChannelLink link = links[group];
+            if (link != null) {
+                ageNs = Math.max(ageNs, link.sampleBacklogAgeNs(nowNs));
+            } else if (state.getBacklog(group).getLength() > 0) {
+                return Long.MAX_VALUE;
+            }
+        }
+        return ageNs;
+    }
+
     /** Makes a leader find the leader of {@code group} without waiting for the first message to it. */
     public void openChannel(int group) {
         opened[group] = true;

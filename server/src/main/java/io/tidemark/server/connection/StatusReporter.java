@@ -64,6 +64,7 @@ final class StatusReporter {
                 .requiresRestore(Messages.toFlag(service.requiresRestore()))
                 .offersEvents(Messages.toFlag(false))
                 .channelBacklogBytes(identity.isMember() ? 0 : replica.getChannelBacklogBytes())
+                .channelBacklogAgeNs(identity.isMember() ? 0 : replica.sampleChannelBacklogAgeNs())
                 .eventPosition(identity.isMember() ? 0 : service.getEventPosition())
                 .creditCheckCount(sliceHitCount + counters.getValue(Counters.SLICE_MISSES))
                 .sliceHitCount(sliceHitCount)

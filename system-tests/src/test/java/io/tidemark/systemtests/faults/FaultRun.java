@@ -42,6 +42,9 @@ final class FaultRun implements AutoCloseable {
     /** The bound of docs/gateway.md, from a mark's arrival at a gateway. */
     private static final long RESERVE_RESIZE_TIME_MS = 1_000;
 
+    /** From a gateway to an engine, then to a shard, and back to a gateway. Polls keep the engines' channels from ever being empty. */
+    private static final int MAX_HOP_COUNT = 3;
+
     final FaultyCluster cluster;
     final RecordingClient client;
     final Depositor depositor;
@@ -245,15 +248,19 @@ final class FaultRun implements AutoCloseable {
 
     private void awaitDelivery() throws Exception {
         waitUntil("every request is answered", () -> client.countUnansweredRequests() == 0);
-        waitUntil("every message and event is delivered", () -> {
-            Map<Integer, NodeStatus> leaders = cluster.queryLeaders();
-            return leaders.size() == cluster.layout.getGroupCount()
-                    && leaders.values().stream().allMatch(leader -> leader.channelBacklogBytes() == 0)
-                    && cluster.layout
-                            .listGroups(Role.GATEWAY)
-                            .allMatch(gateway -> client.getEventPosition(gateway)
-                                    >= leaders.get(gateway).eventPosition());
-        });
+        for (int hop = 0; hop < MAX_HOP_COUNT; hop++) {
+            long startNs = System.nanoTime();
+            waitUntil("every message and event is delivered", () -> {
+                long elapsedNs = System.nanoTime() - startNs;
+                Map<Integer, NodeStatus> leaders = cluster.queryLeaders();
+                return leaders.size() == cluster.layout.getGroupCount()
+                        && leaders.values().stream().allMatch(leader -> leader.hasDeliveredAllOlderThan(elapsedNs))
+                        && cluster.layout
+                                .listGroups(Role.GATEWAY)
+                                .allMatch(gateway -> client.getEventPosition(gateway)
+                                        >= leaders.get(gateway).eventPosition());
+            });
+        }
     }
 
     private void waitUntil(String description, Callable<Boolean> condition) throws Exception {

@@ -62,13 +62,13 @@ final class Quiescence {
     }
 
     private Map<Integer, Long> runRound() throws IOException {
-        awaitEmptyChannels(Role.LEDGER);
-        awaitEmptyChannels(Role.GATEWAY);
-        awaitEmptyChannels(Role.ENGINE);
+        awaitDelivery(Role.LEDGER);
+        awaitDelivery(Role.GATEWAY);
+        awaitDelivery(Role.ENGINE);
         awaitCurrentFigures();
         // A shard sweeps a member's slices before it cancels that member's orders.
-        awaitEmptyChannels(Role.LEDGER);
-        awaitEmptyChannels(Role.GATEWAY);
+        awaitDelivery(Role.LEDGER);
+        awaitDelivery(Role.GATEWAY);
         Map<Integer, Long> positions = new HashMap<>();
         probe.queryLeaders(STATUS_TIMEOUT).forEach((group, leader) -> positions.put(group, leader.eventPosition()));
         return positions;
@@ -84,12 +84,15 @@ final class Quiescence {
         }
     }
 
-    private void awaitEmptyChannels(Role role) throws IOException {
+    /** Waits until what the groups of {@code role} have sent so far is acknowledged. */
+    private void awaitDelivery(Role role) throws IOException {
+        long startNs = System.nanoTime();
         Set<Integer> busyGroups = layout.listGroups(role).boxed().collect(Collectors.toCollection(HashSet::new));
         while (!busyGroups.isEmpty() && !hasTimedOut()) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            long elapsedNs = System.nanoTime() - startNs;
             probe.queryLeaders(STATUS_TIMEOUT).forEach((group, leader) -> {
-                if (leader.channelBacklogBytes() == 0) {
+                if (leader.hasDeliveredAllOlderThan(elapsedNs)) {
                     busyGroups.remove(group);
                 }
             });
