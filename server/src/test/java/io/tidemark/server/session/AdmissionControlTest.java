@@ -92,18 +92,24 @@ class AdmissionControlTest {
     @Test
     void usualLoadIsRejectedOnceTheCapacityHasFallenBelowIt(@TempDir Path directory) throws IOException {
         List<Integer> rejectionDelaysMs = new ArrayList<>();
-        for (int phaseMs = 0; phaseMs < 6 * STEP_MS; phaseMs += STEP_MS) {
+        for (int phaseMs = 0; phaseMs < 12 * STEP_MS; phaseMs += STEP_MS) {
             startPeakLoad(Files.createDirectory(directory.resolve("phase-" + phaseMs)));
             sendTraffic(PEAK_ORDERS_PER_STEP, phaseMs);
             servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
             int delayMs = 0;
-            for (; countExcess(alpha) == 0 && delayMs < 3_000; delayMs += 100) {
-                sendTraffic(PEAK_ORDERS_PER_STEP, 100);
+            for (; countExcess(alpha) == 0 && delayMs < 3_000; delayMs += STEP_MS) {
+                sendTraffic(PEAK_ORDERS_PER_STEP, STEP_MS);
             }
             rejectionDelaysMs.add(delayMs);
         }
 
-        assertThat(rejectionDelaysMs).allMatch(delayMs -> delayMs < 3_000).anyMatch(delayMs -> delayMs <= 2_000);
+        assertThat(rejectionDelaysMs).allMatch(delayMs -> delayMs > 0 && delayMs < 3_000);
+        assertThat(rejectionDelaysMs.stream()
+                        .mapToInt(Integer::intValue)
+                        .average()
+                        .orElseThrow())
+                .as("mean of %s", rejectionDelaysMs)
+                .isLessThanOrEqualTo(2_000);
     }
 
     @Test
