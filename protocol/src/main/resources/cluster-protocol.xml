@@ -471,6 +471,7 @@
     <field name="contract" id="2" type="int32"/>
     <field name="closedDay" id="3" type="int32" description="From an engine, the last trading day that it has closed. Shard 0 sends -1"/>
     <field name="wholeProduct" id="4" type="Flag"/>
+    <field name="markNumber" id="5" type="int64" description="From shard 0, its change number. From an engine, that of the contract's latest such mark"/>
   </sbe:message>
 
   <!-- Shard 0 to the engines of a product: an operator confirms the current marks and the fills so far. -->
@@ -478,9 +479,11 @@
     <field name="product" id="1" type="int32" description="-1 for all"/>
   </sbe:message>
 
-  <!-- An owner to the contract's engine, after an operator's mark: earlier trades and orders no longer count toward the mark. -->
+  <!-- An owner to the contract's engine, after an operator's mark: earlier trades and orders no longer count toward the mark. It has no
+       effect if the engine has had that mark from shard 0. -->
   <sbe:message name="DiscardEvidence" id="507" sinceVersion="5">
-    <field name="contract" id="1" type="int32"/>
+    <field name="markNumber" id="1" type="int64"/>
+    <field name="contract" id="2" type="int32"/>
   </sbe:message>
 
   <!-- An owner to another engine of its products, with at most one unanswered. -->
@@ -491,10 +494,13 @@
     <field name="bid" id="1" type="int64" description="At the depth of the mark volume, or the minimum value plus 1"/>
     <field name="offer" id="2" type="int64" description="At the depth of the mark volume, or the maximum value"/>
     <field name="settledOpenInterest" id="3" type="int64"/>
-    <field name="contract" id="4" type="int32"/>
-    <group name="trades" id="5" dimensionType="GroupSize">
-      <field name="price" id="6" type="int64"/>
-      <field name="quantity" id="7" type="int32"/>
+    <field name="markNumber" id="4" type="int64" description="Of the latest operator's mark that precedes all of this evidence"/>
+    <field name="tradedLow" id="5" type="int64" description="With tradedHigh, the extremes that a mark volume of consecutive lots has reached"/>
+    <field name="tradedHigh" id="6" type="int64"/>
+    <field name="contract" id="7" type="int32"/>
+    <group name="trades" id="8" dimensionType="GroupSize">
+      <field name="price" id="9" type="int64"/>
+      <field name="quantity" id="10" type="int32"/>
     </group>
   </sbe:message>
 

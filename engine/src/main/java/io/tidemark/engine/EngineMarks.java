@@ -36,6 +36,7 @@ final class EngineMarks {
     /** The {@code closedDay} of a mark from shard 0, whose channel orders it among the settlements. */
     static final int CURRENT_DAY = -1;
 
+    private static final long NO_MARK_NUMBER = 0;
     private static final int NO_UPGRADE = -1;
     private static final int FIRST_VERSION_WITH_OPEN_INTERESTS = 4;
 
@@ -124,20 +125,19 @@ final class EngineMarks {
             case OperatorMarkDecoder.TEMPLATE_ID -> {
                 OperatorMarkDecoder mark = Messages.wrapDecoder(new OperatorMarkDecoder(), buffer, offset);
                 if (isApplicable(mark.contract(), mark.closedDay(), sourceGroup, buffer, offset)) {
-                    onOperatorMark(mark.contract(), mark.price(), mark.wholeProduct() == Flag.TRUE, sourceGroup);
+                    onOperatorMark(mark, sourceGroup);
                 }
             }
             case ConfirmMarksDecoder.TEMPLATE_ID -> {
                 int product = Messages.wrapDecoder(new ConfirmMarksDecoder(), buffer, offset)
                         .product();
-                reporter.confirmProduct(product);
+                reporter.listOwnContracts(product).forEach(reporter::confirmContract);
                 table.listActiveContracts(product).forEach(this::resetRange);
             }
             case DiscardEvidenceDecoder.TEMPLATE_ID -> {
-                int contract = Messages.wrapDecoder(new DiscardEvidenceDecoder(), buffer, offset)
-                        .contract();
-                if (contract < referenceData.getContractCount()) {
-                    reporter.discardEvidence(contract);
+                DiscardEvidenceDecoder discard = Messages.wrapDecoder(new DiscardEvidenceDecoder(), buffer, offset);
+                if (isApplicable(discard.contract(), CURRENT_DAY, sourceGroup, buffer, offset)) {
+                    reporter.discardEvidenceOnce(discard.contract(), discard.markNumber());
                 }
             }
             case PositionTotalDecoder.TEMPLATE_ID ->
@@ -153,7 +153,7 @@ final class EngineMarks {
     void submitMark(int contract, long price) {
         reporter.confirmContract(contract);
         if (table.isOwned(contract)) {
-            applyMark(contract, price, /* isWholeProduct= */ false);
+            applyMark(contract, price, /* isWholeProduct= */ false, NO_MARK_NUMBER);
             return;
         }
         reporter.discardEvidence(contract);
@@ -163,7 +163,8 @@ final class EngineMarks {
                         .price(price)
                         .contract(contract)
                         .closedDay(closedDay)
-                        .wholeProduct(Flag.FALSE));
+                        .wholeProduct(Flag.FALSE)
+                        .markNumber(reporter.getMarkNumber(contract)));
     }
 
     void onReferenceChange(ReferenceData data, List<ReferenceUpdate> updates) {
@@ -259,7 +260,7 @@ final class EngineMarks {
             if (mark.closedDay() == CURRENT_DAY) {
                 submitMark(mark.contract(), mark.price());
             } else if (table.isOwned(mark.contract())) {
-                applyMark(mark.contract(), mark.price(), /* isWholeProduct= */ false);
+                applyMark(mark.contract(), mark.price(), /* isWholeProduct= */ false, NO_MARK_NUMBER);
             }
         }
         return mark != null || RetiredMessages.isRetired(Messages.getTemplateId(buffer, offset));
@@ -279,48 +280,59 @@ final class EngineMarks {
     }
 
     /** A confirmation never travels through the owner, because a delay there would confirm fills that follow the command. */
-    private void onOperatorMark(int contract, long price, boolean isWholeProduct, int sourceGroup) {
+    private void onOperatorMark(OperatorMarkDecoder mark, int sourceGroup) {
+        int contract = mark.contract();
         if (sourceGroup == getEngineGroup(contract)) {
             // That engine has discarded its evidence, and its later reports follow this mark.
-            table.setOperatorMark(contract, price, /* isWholeProduct= */ false);
-            resetRange(contract);
+            table.setForwardedMark(contract, mark.price(), mark.markNumber());
+            countOperatorMark();
             return;
         }
-        if (isWholeProduct) {
-            reporter.confirmProduct(referenceData.getContract(contract).product());
-        } else if (layout.getRole(sourceGroup) == Role.LEDGER) {
-            reporter.confirmContract(contract);
+        boolean isWholeProduct = mark.wholeProduct() == Flag.TRUE;
+        if (layout.getRole(sourceGroup) == Role.LEDGER) {
+            reporter.listOwnContracts(referenceData.getContract(contract).product())
+                    .filter(marked -> isWholeProduct || marked == contract)
+                    .forEach(marked -> {
+                        reporter.confirmContract(marked);
+                        reporter.discardEvidenceOnce(marked, mark.markNumber());
+                    });
         }
         if (table.isOwned(contract)) {
-            applyMark(contract, price, isWholeProduct);
+            applyMark(contract, mark.price(), isWholeProduct, mark.markNumber());
         }
     }
 
-    private void applyMark(int contract, long price, boolean isWholeProduct) {
+    private void applyMark(int contract, long price, boolean isWholeProduct, long markNumber) {
         table.setOperatorMark(contract, price, isWholeProduct);
         IntStream markedContracts = isWholeProduct
                 ? table.listActiveContracts(referenceData.getContract(contract).product())
                 : IntStream.of(contract);
         markedContracts.forEach(marked -> {
             resetRange(marked);
-            discardEvidence(marked);
+            discardEvidence(marked, markNumber);
         });
     }
 
     private void resetRange(int contract) {
         table.confirmMark(contract);
+        countOperatorMark();
+    }
+
+    private void countOperatorMark() {
         reporter.countEvent();
         hasOperatorMark = true;
     }
 
-    private void discardEvidence(int contract) {
+    private void discardEvidence(int contract, long markNumber) {
         if (referenceData.getContract(contract).engine() == engine) {
             reporter.discardEvidence(contract);
         } else {
-            table.invalidateReport(contract);
+            table.requireMarkNumber(contract, markNumber);
             writer.send(
                     getEngineGroup(contract),
-                    writer.begin(new DiscardEvidenceEncoder()).contract(contract));
+                    writer.begin(new DiscardEvidenceEncoder())
+                            .markNumber(markNumber)
+                            .contract(contract));
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.engine;
 import static io.tidemark.margin.prices.MarkTable.POLL_INTERVAL_NS;
 
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.prices.ContractReport;
 import io.tidemark.margin.prices.MarkTable;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
@@ -108,9 +109,13 @@ final class MarkPoller {
         int contract = report.contract();
         if (contract < contractCount) {
             table.updateReport(contract, report.bid(), report.offer(), report.settledOpenInterest());
+            ContractReport pending = table.getReport(contract);
+            pending.markNumber = report.markNumber();
+            pending.tradedLow = report.tradedLow();
+            pending.tradedHigh = report.tradedHigh();
             ContractReportDecoder.TradesDecoder row = report.trades();
             while (row.hasNext()) {
-                table.getReport(contract).trades.addTrade(row.next().price(), row.quantity());
+                pending.trades.addTrade(row.next().price(), row.quantity());
             }
         }
     }

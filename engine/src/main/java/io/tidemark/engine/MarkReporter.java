@@ -43,6 +43,9 @@ final class MarkReporter {
     /** By contract, the sequence number of the first order that is evidence. */
     private long[] minSequences = {};
 
+    /** By contract, the number of shard 0's latest mark. */
+    private long[] markNumbers = {};
+
     /** Counts the trades that are evidence, and the operators' marks and confirmations. */
     private long eventCount;
 
@@ -74,6 +77,7 @@ final class MarkReporter {
         openInterests = Arrays.copyOf(openInterests, data.getContractCount());
         settledOpenInterests = Arrays.copyOf(settledOpenInterests, data.getContractCount());
         minSequences = Arrays.copyOf(minSequences, data.getContractCount());
+        markNumbers = Arrays.copyOf(markNumbers, data.getContractCount());
         ownContracts = IntStream.range(0, data.getContractCount())
                 .filter(contract -> data.getContract(contract).engine() == engine)
                 .toArray();
@@ -85,7 +89,7 @@ final class MarkReporter {
             openInterests[contract] += maker.isOpening() ? quantity : -quantity;
         }
         if (MarkTable.areIndependent(referenceData, maker.getAccount(), taker.getAccount())) {
-            table.getReport(contract).trades.addTrade(maker.getPrice(), quantity);
+            table.getReport(contract).addTrade(maker.getPrice(), quantity);
             eventCount++;
         }
     }
@@ -119,15 +123,26 @@ final class MarkReporter {
 
     void discardEvidence(int contract) {
         minSequences[contract] = orders.getSequenceBound();
-        table.getReport(contract).trades.clear();
+        table.getReport(contract).clearTrades();
     }
 
-    /** Confirms this engine's contracts of one product, or with {@code NOT_FOUND} all of them. */
-    void confirmProduct(int product) {
-        IntStream.of(ownContracts)
+    /** A mark of shard 0 also arrives through the owner. Only its first arrival discards evidence, so a delay loses none. */
+    void discardEvidenceOnce(int contract, long markNumber) {
+        if (markNumber > markNumbers[contract]) {
+            markNumbers[contract] = markNumber;
+            discardEvidence(contract);
+        }
+    }
+
+    long getMarkNumber(int contract) {
+        return markNumbers[contract];
+    }
+
+    /** Returns this engine's contracts of one product, or with {@code NOT_FOUND} all of them. */
+    IntStream listOwnContracts(int product) {
+        return IntStream.of(ownContracts)
                 .filter(contract -> product == ReferenceData.NOT_FOUND
-                        || referenceData.getContract(contract).product() == product)
-                .forEach(this::confirmContract);
+                        || referenceData.getContract(contract).product() == product);
     }
 
     /** Tells the shards, behind the contract's fills so far. Has no effect for another engine's contract. */
@@ -154,6 +169,8 @@ final class MarkReporter {
                     findQuote(contract, /* isBuy= */ true),
                     findQuote(contract, /* isBuy= */ false),
                     settledOpenInterests[contract]);
+            isChanged |= report.markNumber != markNumbers[contract];
+            report.markNumber = markNumbers[contract];
             if (owner != engine && (isChanged || report.trades.getTradeCount() > 0)) {
                 sendReport(owner, contract, report);
             }
@@ -186,6 +203,7 @@ final class MarkReporter {
         Snapshots.writeLongs(output, openInterests);
         Snapshots.writeLongs(output, settledOpenInterests);
         Snapshots.writeLongs(output, minSequences);
+        Snapshots.writeLongs(output, markNumbers);
         recount.writeSnapshot(output);
     }
 
@@ -194,6 +212,7 @@ final class MarkReporter {
         Snapshots.readLongs(input, openInterests);
         Snapshots.readLongs(input, settledOpenInterests);
         Snapshots.readLongs(input, minSequences);
+        Snapshots.readLongs(input, markNumbers);
         recount.readSnapshot(input);
     }
 
@@ -214,12 +233,15 @@ final class MarkReporter {
                 .bid(report.bid)
                 .offer(report.offer)
                 .settledOpenInterest(report.settledOpenInterest)
+                .markNumber(report.markNumber)
+                .tradedLow(report.tradedLow)
+                .tradedHigh(report.tradedHigh)
                 .contract(contract)
                 .tradesCount(report.trades.getTradeCount());
         for (int index = 0; index < report.trades.getTradeCount(); index++) {
             rows.next().price(report.trades.getPrice(index)).quantity(report.trades.getQuantity(index));
         }
-        report.trades.clear();
+        report.clearTrades();
         writer.send(layout.getEngineGroup(owner), reportEncoder);
     }
 }

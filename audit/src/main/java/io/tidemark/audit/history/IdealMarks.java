@@ -72,7 +72,7 @@ final class IdealMarks {
         markCounts[contract]++;
         sides[2 * contract].clear();
         sides[2 * contract + 1].clear();
-        table.getReport(contract).trades.clear();
+        table.getReport(contract).clearTrades();
         changedContracts.set(contract);
         table.setOperatorMark(contract, price, /* isWholeProduct= */ false);
         ideal.applyOperatorMark(contract, price);
@@ -100,7 +100,7 @@ final class IdealMarks {
         if (firstAccount == NO_ACCOUNT) {
             firstAccounts.put(tradeId, order.account);
         } else if (MarkTable.areIndependent(referenceData, (int) firstAccount, order.account)) {
-            table.getReport(order.contract).trades.addTrade(price, lots);
+            table.getReport(order.contract).addTrade(price, lots);
             changedContracts.set(order.contract);
         }
     }

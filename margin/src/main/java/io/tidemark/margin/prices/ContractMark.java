@@ -34,8 +34,8 @@ final class ContractMark {
     /** Whether the report of the latest poll counts toward durations. That of an early poll only adds its trades. */
     boolean isPollPeriodic = true;
 
-    /** Whether the report of the unanswered poll may predate an operator's mark. */
-    boolean isReportOutdated;
+    /** Of the latest mark from shard 0. A report with a lower number may predate that mark. */
+    long markNumber;
 
     private final RecentBands spreadBands = new RecentBands(ContractEvidence.TRADE_REPORT_COUNT);
     private long spread;
@@ -90,6 +90,19 @@ final class ContractMark {
         unconfirmedSpread = 0;
     }
 
+    /** Applies an operator's mark that can precede any move of the lead since the previous poll, and so confirms none of them. */
+    void setDelayedMark(long price, ContractMark lead) {
+        long leadFall = add(lead.value, -leadHigh);
+        long leadRise = add(lead.value, -leadLow);
+        discardEvidence();
+        setOperatorMark(price);
+        rebaseSpread(lead);
+        confirmMark();
+        observeLeadMove(leadFall);
+        observeLeadMove(leadRise);
+        unconfirmedSpread = -scaleMove(add(leadFall, leadRise));
+    }
+
     void setOperatorMark(long price) {
         value = price;
         prices.mark = price;
@@ -127,7 +140,6 @@ final class ContractMark {
     }
 
     void beginPoll(long leadValue, boolean isPeriodic) {
-        isReportOutdated = false;
         isPollPeriodic = isPeriodic;
         if (isPeriodic) {
             leadLow = leadLowSincePoll;
@@ -167,6 +179,19 @@ final class ContractMark {
         }
     }
 
+    /** Adds the extremes of the report's trades to the range. */
+    void observeTrades() {
+        extendRange(Math.min(prices.mark, report.tradedLow));
+        extendRange(Math.max(prices.mark, report.tradedHigh));
+    }
+
+    /** Adds the price that the lead alone would imply after {@code leadMove} to the range. */
+    void observeLeadMove(long leadMove) {
+        if (leadMove != 0) {
+            addImpliedPrice(leadMove);
+        }
+    }
+
     /** Lets a mark that a bound has stopped use wider bounds. Only new evidence does that, not the change of the limits. */
     void releaseMark() {
         if (value != prices.mark) {
@@ -182,7 +207,7 @@ final class ContractMark {
         output.writeBoolean(isNew);
         output.writeBoolean(isReportDue);
         output.writeBoolean(isPollPeriodic);
-        output.writeBoolean(isReportOutdated);
+        output.writeLong(markNumber);
         prices.writeSnapshot(output);
         evidence.writeSnapshot(output);
         spreadBands.writeSnapshot(output);
@@ -204,7 +229,7 @@ final class ContractMark {
         isNew = input.readBoolean();
         isReportDue = input.readBoolean();
         isPollPeriodic = input.readBoolean();
-        isReportOutdated = input.readBoolean();
+        markNumber = input.readLong();
         prices.readSnapshot(input);
         evidence.readSnapshot(input);
         spreadBands.readSnapshot(input);
@@ -221,7 +246,7 @@ final class ContractMark {
         scaleDenominator = denominator / divisor;
     }
 
-    private boolean hasPositivePrices() {
+    boolean hasPositivePrices() {
         return terms.lowerLimit() >= 0 && terms.settlementPrice() > 0;
     }
 
@@ -231,13 +256,20 @@ final class ContractMark {
         provisionalSpread = add(change, provisionalSpread);
         unconfirmedSpread = add(change, unconfirmedSpread);
         setValue(add(scaleMove(leadValue), spread));
+        if (change != 0) {
+            // The value stays if the change replaces a move of the lead.
+            addImpliedPrice(/* leadMove= */ 0);
+        }
     }
 
-    /** The range also gets the price that the lead alone implies. */
     private void updateMark() {
         prices.mark = clamp(PriceMath.roundToTick(value, terms.tickSize()), prices.lowerBound, prices.upperBound);
         extendRange(prices.mark);
-        extendRange(PriceMath.roundToTick(add(value, -unconfirmedSpread), terms.tickSize()));
+        addImpliedPrice(/* leadMove= */ 0);
+    }
+
+    private void addImpliedPrice(long leadMove) {
+        extendRange(PriceMath.roundToTick(add(add(value, -unconfirmedSpread), scaleMove(leadMove)), terms.tickSize()));
     }
 
     private void extendRange(long price) {

@@ -62,7 +62,7 @@ public final class MarkTable {
     /** Sets every mark to its settlement price, and discards all evidence. */
     public void beginDay() {
         for (ContractReport report : reports) {
-            report.trades.clear();
+            report.clearTrades();
         }
         for (ProductMarks product : ownedProducts) {
             product.beginDay(referenceData);
@@ -71,8 +71,7 @@ public final class MarkTable {
 
     public void setLimits(int contract, long lowerLimit, long upperLimit) {
         if (isOwned(contract)) {
-            getMark(contract).setLimits(lowerLimit, upperLimit);
-            getProduct(contract).onInputChange();
+            getProduct(contract).setLimits(getMark(contract), lowerLimit, upperLimit);
         }
     }
 
@@ -125,9 +124,10 @@ public final class MarkTable {
         }
     }
 
-    /** Makes the contract's report count as empty until the next {@link #beginPoll}. */
-    public void invalidateReport(int contract) {
-        getMark(contract).isReportOutdated = true;
+    /** Makes the contract's reports count as empty while their {@code markNumber} is lower. */
+    public void requireMarkNumber(int contract, long markNumber) {
+        ContractMark mark = getMark(contract);
+        mark.markNumber = Math.max(mark.markNumber, markNumber);
     }
 
     /** Returns whether reports without trades and with unchanged quotes would change nothing. */
@@ -151,6 +151,13 @@ public final class MarkTable {
     /** The caller then confirms the marked contracts. */
     public void setOperatorMark(int contract, long price, boolean isWholeProduct) {
         getProduct(contract).setOperatorMark(getMark(contract), price, isWholeProduct);
+    }
+
+    /** Applies and confirms a mark from the contract's engine, unless that engine lacked a mark from shard 0, which is then the later one. */
+    public void setForwardedMark(int contract, long price, long markNumber) {
+        if (markNumber >= getMark(contract).markNumber) {
+            getProduct(contract).setForwardedMark(getMark(contract), price);
+        }
     }
 
     /** Reduces the contract's range to its mark. */

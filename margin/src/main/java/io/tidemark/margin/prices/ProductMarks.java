@@ -126,6 +126,25 @@ final class ProductMarks {
         }
     }
 
+    /** Applies and confirms a single mark that the contract's engine has forwarded. */
+    void setForwardedMark(ContractMark marked, long price) {
+        if (marked == lead) {
+            setOperatorMark(marked, price, /* isWholeProduct= */ false);
+            marked.confirmMark();
+        } else {
+            marked.setDelayedMark(price, lead);
+        }
+    }
+
+    void setLimits(ContractMark mark, long lowerLimit, long upperLimit) {
+        boolean hadPositivePrices = mark.hasPositivePrices();
+        mark.setLimits(lowerLimit, upperLimit);
+        if (mark.hasPositivePrices() != hadPositivePrices) {
+            rebaseSpreads();
+        }
+        onInputChange();
+    }
+
     /** Makes the current values the spreads. */
     void rebaseSpreads() {
         lead.value = lead.prices.mark;
@@ -153,13 +172,12 @@ final class ProductMarks {
 
     private void applyReport(ContractMark mark, boolean isCurrentDay) {
         ContractReport report = mark.report;
-        boolean isValid = isCurrentDay && !mark.isReportOutdated;
+        boolean isValid = isCurrentDay && report.markNumber >= mark.markNumber;
         boolean hasTrades = isValid && report.trades.getTradeCount() > 0;
         if (!isValid) {
-            report.trades.clear();
+            report.clearTrades();
         }
         mark.evidence.addTrades(report.trades, mark == lead);
-        report.trades.clear();
         // While the lead's reports are late, a move of the whole product would look like a spread.
         boolean isCounted = mark.isPollPeriodic && (mark == lead || mark.isReportDue);
         if (isCounted) {
@@ -174,6 +192,8 @@ final class ProductMarks {
             mark.updateSpread(floor, ceiling, lead.value);
         }
         mark.observeEvidence(floor, ceiling);
+        mark.observeTrades();
+        report.clearTrades();
         if (mark == lead && (hasTrades || (report.bid > -INFINITY && report.offer < INFINITY))) {
             setIdleReportCount(0);
         } else if (hasTrades && isCounted) {
@@ -194,6 +214,8 @@ final class ProductMarks {
                 } else if (hasTrades) {
                     mark.releaseMark();
                 }
+                mark.observeLeadMove(Math.min(0, add(lead.report.tradedLow, -lead.value)));
+                mark.observeLeadMove(Math.max(0, add(lead.report.tradedHigh, -lead.value)));
                 mark.limitProvisionalSpread(
                         Math.min(0, add(floor, -lead.value)), Math.max(0, add(ceiling, -lead.value)));
                 mark.isReportDue |= lead.isPollPeriodic;

@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckEncoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OperatorMarkEncoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeEncoder;
@@ -127,6 +128,8 @@ public final class ExchangeSettings {
         var buffer = new UnsafeBuffer(message);
         if (Messages.getTemplateId(buffer, 0) == ReferenceChangeEncoder.TEMPLATE_ID) {
             Messages.wrapEncoder(new ReferenceChangeEncoder(), buffer, 0).changeNumber(changeNumber);
+        } else if (Messages.getTemplateId(buffer, 0) == OperatorMarkEncoder.TEMPLATE_ID) {
+            Messages.wrapEncoder(new OperatorMarkEncoder(), buffer, 0).markNumber(changeNumber);
         }
     }
 

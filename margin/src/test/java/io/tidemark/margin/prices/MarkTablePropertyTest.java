@@ -77,7 +77,7 @@ class MarkTablePropertyTest {
                 long price = Math.round(DATA.getContract(contract).settlementPrice() * level / TICK) * TICK;
                 ContractReport report = table.getReport(contract);
                 if (liquidities[contract] != 0) {
-                    report.trades.addTrade(price + random.nextInt(-3, 4) * TICK, report.getVolume() / 3);
+                    report.addTrade(price + random.nextInt(-3, 4) * TICK, report.getVolume() / 3);
                 }
                 if (liquidities[contract] != 1) {
                     table.updateReport(contract, price - 3 * TICK, price + 3 * TICK, OPEN_INTERESTS[contract]);
@@ -143,7 +143,7 @@ class MarkTablePropertyTest {
             case 2 -> table -> table.setLimits(contract, Math.min(price, 99 * Prices.ONE), 120 * Prices.ONE);
             case 3, 4 -> table -> table.updateReport(contract, price, flag ? INFINITY : price + count * TICK, count);
             case 5, 6 -> table -> table.updateReport(contract, -INFINITY, INFINITY, count);
-            case 7, 8, 9, 10, 11 -> table -> table.getReport(contract).trades.addTrade(price, count / 3 + 1);
+            case 7, 8, 9, 10, 11 -> table -> table.getReport(contract).addTrade(price, count / 3 + 1);
             case 12, 13 -> table -> table.applyReports(contract % 2, flag);
             default -> MarkTablePropertyTest::runPoll;
         };

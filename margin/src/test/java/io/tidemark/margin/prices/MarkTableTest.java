@@ -197,9 +197,10 @@ class MarkTableTest {
         addTrade(FRONT, 20, "90");
         table.applyReports(0, /* isCurrentDay= */ false);
         table.beginPoll(0, /* isPeriodic= */ true);
-        table.invalidateReport(FRONT);
+        table.requireMarkNumber(FRONT, 1);
         addTrade(FRONT, 20, "90");
         table.applyReports(0, /* isCurrentDay= */ true);
+        table.getReport(FRONT).markNumber = 1;
 
         runPolls(REPORTS_PER_STEP);
 
@@ -298,7 +299,7 @@ class MarkTableTest {
     }
 
     private void addTrade(int contract, long quantity, String price) {
-        table.getReport(contract).trades.addTrade(Prices.parse(price), quantity);
+        table.getReport(contract).addTrade(Prices.parse(price), quantity);
     }
 
     private void runTradeStep(int contract, long quantity, String price) {

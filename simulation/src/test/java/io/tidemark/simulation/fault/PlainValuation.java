@@ -110,7 +110,7 @@ final class PlainValuation {
         for (List<AuditedEvent> sides : unappliedFillsByTrade.values()) {
             AuditedEvent fill = sides.get(0);
             if (MarkTable.areIndependent(data, fill.account(), sides.get(1).account())) {
-                table.getReport(fill.contract()).trades.addTrade(fill.price(), fill.quantity());
+                table.getReport(fill.contract()).addTrade(fill.price(), fill.quantity());
             }
         }
         unappliedFillsByTrade.clear();

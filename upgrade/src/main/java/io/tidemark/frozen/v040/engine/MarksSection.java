@@ -73,6 +73,9 @@ final class MarksSection {
         for (int contract = 0; contract < data.getContractCount(); contract++) {
             // A report without quotes or trades.
             Snapshots.writeLongs(output, -Long.MAX_VALUE, Long.MAX_VALUE, events.getOpenInterest(contract));
+            output.writeLong(/* markNumber */ 0);
+            Snapshots.writeLongs(output, /* traded extremes */ Long.MAX_VALUE, -Long.MAX_VALUE);
+            Snapshots.writeLongs(output, /* block */ 0, Long.MAX_VALUE, -Long.MAX_VALUE);
             output.writeInt(0);
         }
         for (int[] contracts : ownedProducts) {
@@ -98,7 +101,7 @@ final class MarksSection {
         output.writeBoolean(/* isNew */ false);
         output.writeBoolean(/* isReportDue */ true);
         output.writeBoolean(/* isPollPeriodic */ true);
-        output.writeBoolean(/* isReportOutdated */ false);
+        output.writeLong(/* markNumber */ 0);
         long low = Math.min(mark, settlement);
         long high = Math.max(mark, settlement);
         writePrices(isLead, mark, low, high, Math.min(low, widest.lowerLimit()), Math.max(high, widest.upperLimit()));
@@ -116,7 +119,7 @@ final class MarksSection {
         output.writeLong(/* eventCount */ 0);
         Snapshots.writeLongs(output, openInterests);
         Snapshots.writeLongs(output, /* settled */ openInterests);
-        writeCopies(0, /* minSequences */ data.getContractCount());
+        writeCopies(0, /* minSequences and markNumbers */ 2 * data.getContractCount());
         getField(marks, "recount", OpenInterestRecount.class).writeSnapshot(output);
     }
 
