@@ -1,5 +1,6 @@
 package io.tidemark.simulation.fault;
 
+import io.tidemark.simulation.funds.HedgeRun;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -7,7 +8,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** One seed of the simulator: a run with short faults, then one with long faults on a new cluster. Some seeds add an overload. */
+/** One seed of the simulator: a run with short faults, one with long faults and one with hedges, each on a new cluster. Some seeds add an overload. */
 public final class FaultSimulation {
 
     private static final int SHARED_PROCESS_PERIOD = 3;
@@ -35,6 +36,9 @@ public final class FaultSimulation {
         }
         shortRun.runFaults();
         new LongFaultRun(new SplittableRandom(~seed), trace, counts).runFaults();
+        counts.put(
+                "checks near the limit of the funds",
+                new HedgeRun(new SplittableRandom(seed).split(), trace).runFaults());
         if (seed % OVERLOAD_PERIOD == 0) {
             counts.put("orders rejected in an overload", runOverload());
         }

@@ -16,6 +16,7 @@ class FaultSimulationTest {
                 .as("replay with ./tidemark simulate --seed N")
                 .isEmpty();
         assertThat(sweep.counts().get("fenced epochs")).isPositive();
+        assertThat(sweep.counts().get("checks near the limit of the funds")).isGreaterThan(60);
         assertThat(sweep.counts().get("fills in listed contracts")).isPositive();
         assertThat(sweep.counts().get("fills in contracts that later expired")).isPositive();
         assertThat(sweep.counts().get("orders that a change in force forbade")).isPositive();

@@ -1,0 +1,26 @@
+# An independent check of a member's funds
+
+B500 to B502 passed 10,000 simulator seeds. The simulator's accounts held at most five lots a contract, which a permitted step covers, and the audit judged closes with the product's own calculator.
+
+`simulation/funds` adds a run with hedges of hundreds of lots and a model that has its own margin formulas. The promise is that no set of accepted orders can raise the requirement above the equity.
+
+| Question | Options | Choice |
+|---|---|---|
+| Whose positions? | A client's events; the engines' messages | The messages. The shard frees a close's margin before the gateway knows the fill, so events would give false alarms |
+| Actual or possible fills? | Fill a random subset; enumerate | Enumerate the extremes of each side after every commit. A wrong accept is then found without the fills that realize it |
+| Moving marks | Value each order at its own marks; count only orders sent 2 s after the latest change | The latter. An order that preceded a move may rightly exceed the funds afterwards |
+
+The model is lenient in three ways: it permits one step of ten lots, it counts a gain as equity, and it checks nothing while a new rate or a settlement is in progress. All its orders are at the mark, so it
+does not check frozen losses.
+
+| Workload, on the rules of 0.4.0 | Failing seeds |
+|---|---|
+| First version | 0 of 100 |
+| One preferred kind of fault a run, few trades of the member with itself, and a withdrawal followed by closes | 8 of 1,600 |
+| Three times the requests, and deposits that end a margin call | 11 of 2,000 |
+
+*Wrong guess: more requests find more.* The rate depends on the sequence of faults and changes. Traces of the failures showed closes at the old mark of another leg (B501), closes after a settlement behind
+a cut link (as in B500), and a new bug. None showed B502.
+
+**B620.** With the shard paused for longer than the lease, a mark took the member beyond its funds, and closes that raised the requirement by hundreds of lots still passed from the gateway's slice. A close now
+takes no funds without a lease once a mark has changed.
