@@ -24,10 +24,15 @@ final class EntryAppender {
     private final NodeEnvironment environment;
     private final long startNs;
     private final PendingRecords records;
+    private final int maxUnappliedInputBytes;
     private final HeapBuffer entry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
     private final Queue<UnappendedBarrier> unappendedBarriers = new ArrayDeque<>();
     private final Queue<PendingBarrier> barriers = new ArrayDeque<>();
     private final LongArrayQueue appendTimesNs = new LongArrayQueue();
+
+    /** For each unapplied entry, the position in {@link #records} at which its input starts. */
+    private final LongArrayQueue unappliedPositions = new LongArrayQueue();
+
     private final ObjLongConsumer<EntryStage> stageRecorder;
     private long oldestCommandNs;
     private long appendedCount;
@@ -39,11 +44,12 @@ final class EntryAppender {
     EntryAppender(
             ReplicatedLog log,
             NodeEnvironment environment,
-            int maxEntryInputBytes,
+            ReplicaConfig config,
             ObjLongConsumer<EntryStage> stageRecorder) {
         this.stageRecorder = stageRecorder;
         this.log = log;
-        records = new PendingRecords(maxEntryInputBytes);
+        records = new PendingRecords(config.maxEntryInputBytes());
+        maxUnappliedInputBytes = config.maxUnappliedInputBytes();
         this.environment = environment;
         startNs = environment.clock().nanoTime();
     }
@@ -81,13 +87,30 @@ final class EntryAppender {
 
     /** Appends an entry if one is due, and returns whether it did. */
     boolean tryAppendEntry(long nowNs, ChannelTransport channels) {
-        if (nowNs < getDueTimeNs() || !log.canAppend()) {
-            return false;
+        boolean isDue = nowNs >= getDueTimeNs() && (log.canAppend() || canAppendFullEntry());
+        if (isDue) {
+            appendEntry(nowNs, channels);
         }
+        return isDue;
+    }
+
+    void appendFullEntries(long nowNs, ChannelTransport channels) {
+        while (canAppendFullEntry()) {
+            appendEntry(nowNs, channels);
+        }
+    }
+
+    private boolean canAppendFullEntry() {
+        long unappliedBytes = unappliedPositions.isEmpty() ? 0 : records.getStartPosition() - unappliedPositions.peekLong();
+        return records.fillsEntry() && unappliedBytes < maxUnappliedInputBytes && log.canAppendFullEntry();
+    }
+
+    private void appendEntry(long nowNs, ChannelTransport channels) {
         if (records.getCommandByteCount() > 0 && oldestCommandNs >= lastAppendNs) {
             stageRecorder.accept(EntryStage.QUEUE, nowNs - oldestCommandNs);
         }
         appendTimesNs.addLong(nowNs);
+        unappliedPositions.addLong(records.getStartPosition());
         channels.logDeferredAcks();
         long wallTimeUs = environment.wallClock().microTime();
         int length = records.buildEntry(entry, appendedCount == 0, nowNs - startNs, wallTimeUs);
@@ -103,7 +126,6 @@ final class EntryAppender {
         }
         isEntryRequested = false;
         lastAppendNs = nowNs;
-        return true;
     }
 
     /** Returns when {@link #tryAppendEntry} succeeds if nothing else happens. */
@@ -114,6 +136,7 @@ final class EntryAppender {
     /** Notes an applied entry of this term. Both arguments are log times. */
     void onEntryApplied(long termStartTimeNs, long nextDeadlineNs) {
         appliedCount++;
+        unappliedPositions.removeLong();
         timerDeadlineNs = nextDeadlineNs == StateMachine.NO_DEADLINE
                 ? Long.MAX_VALUE
                 : startNs + (Math.max(nextDeadlineNs, termStartTimeNs) - termStartTimeNs);

@@ -155,6 +155,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
             if (!appender.tryAppendEntry(nowNs, channels)) {
                 return Math.min(deadlineNs, appender.getDeadlineNs());
             }
+            // Each pass also applies an entry, so the next one replicates the whole backlog and is the last.
+            appender.appendFullEntries(nowNs, channels);
         }
     }
 
@@ -349,7 +351,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 leaderChangeCount++;
             }
             if (leaderReplica == ReplicaIds.getReplica(config.node())) {
-                appender = new EntryAppender(log, environment, config.maxEntryInputBytes(), stageRecorder);
+                appender = new EntryAppender(log, environment, config, stageRecorder);
             }
         }
 

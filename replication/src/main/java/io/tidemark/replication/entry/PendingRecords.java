@@ -30,6 +30,11 @@ public final class PendingRecords implements ChannelInput {
         return records.getLength() == 0;
     }
 
+    /** Returns whether more input waits than one entry takes. */
+    public boolean fillsEntry() {
+        return records.getLength() > maxEntryInputBytes;
+    }
+
     @Override
     public int getByteCount() {
         return records.getLength();

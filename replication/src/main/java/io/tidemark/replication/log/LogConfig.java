@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
  * @param electionTimeoutNs how long a leader may be silent before it is replaced
  * @param exclusionDelayNs how long a follower may be silent before the other two replicas exclude it
- * @param pipelineDepth the largest number of uncommitted entries
+ * @param pipelineDepth the largest number of uncommitted entries, apart from full ones
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
  *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
  *     neither is scarce (journal/commit-pipeline.md)

@@ -25,6 +25,9 @@ public interface ReplicatedLog extends Network.Listener {
      */
     boolean canAppend();
 
+    /** Like {@link #canAppend}, for an entry that waiting would not enlarge. It may exceed the pipeline's depth. */
+    boolean canAppendFullEntry();
+
     /**
      * Returns the clock time at which {@link #canAppend} becomes true without a further event, or {@link Long#MAX_VALUE}.
      * A host with waiting commands includes it in its deadline.
@@ -32,8 +35,8 @@ public interface ReplicatedLog extends Network.Listener {
     long getNextAppendTimeNs();
 
     /**
-     * Copies an entry of 1 to {@link #MAX_ENTRY_LENGTH} bytes into the log. Requires {@link #canAppend}. The entries of
-     * one term commit in order; any suffix of them may be lost when the term ends.
+     * Copies an entry of 1 to {@link #MAX_ENTRY_LENGTH} bytes into the log. Requires {@link #canAppend} or {@link
+     * #canAppendFullEntry}. The entries of one term commit in order; any suffix of them may be lost when the term ends.
      */
     void append(DirectBuffer buffer, int offset, int length);
 

@@ -14,6 +14,9 @@ final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog does not delay the commits on its event loop. */
     private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
+    /** About 2 ms of work. With less, the other replicas of the loop would leave a busy leader too little time to catch up. */
+    private static final int MAX_LEADER_BYTES_PER_POLL = 24 << 10;
+
     /** A few milliseconds of work, for which a failover or a query may have to wait. */
     private static final int MAX_BYTES_PER_BATCH = 64 << 10;
 
@@ -126,7 +129,8 @@ final class Applier {
                 return false;
             }
             boolean isTakingOver = isLeader && appliedTerm < context.getTerm();
-            int maxByteCount = usesBackground || isTakingOver ? MAX_BYTES_PER_BATCH : MAX_BYTES_PER_POLL;
+            int maxBytesPerPoll = isLeader ? MAX_LEADER_BYTES_PER_POLL : MAX_BYTES_PER_POLL;
+            int maxByteCount = usesBackground || isTakingOver ? MAX_BYTES_PER_BATCH : maxBytesPerPoll;
             batchCommitIndex = context.getCommitIndex();
             batchEndIndex = context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
             if (usesBackground) {

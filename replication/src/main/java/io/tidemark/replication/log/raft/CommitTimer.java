@@ -18,11 +18,11 @@ final class CommitTimer {
     private long minSyncLatencyNs = Long.MAX_VALUE;
 
     /** Creates a timer for the entries from {@code firstIndex} on. */
-    CommitTimer(long firstIndex, int pipelineDepth) {
+    CommitTimer(long firstIndex, int maxUncommittedCount) {
         this.firstIndex = firstIndex;
         lastIndex = firstIndex - 1;
         syncedIndex = lastIndex;
-        appendTimesNs = new long[BitUtil.findNextPositivePowerOfTwo(2 * pipelineDepth)];
+        appendTimesNs = new long[BitUtil.findNextPositivePowerOfTwo(2 * maxUncommittedCount)];
     }
 
     void recordAppend(long nowNs) {

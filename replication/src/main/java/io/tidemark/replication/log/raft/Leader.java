@@ -62,6 +62,10 @@ final class Leader {
         return Math.max(pipeline.getNextAppendTimeNs(), isDraining(nowNs) ? handoverDeadlineNs : Long.MIN_VALUE);
     }
 
+    boolean canAppendFullEntry(long nowNs) {
+        return pipeline.canAppendFullEntry() && !isDraining(nowNs);
+    }
+
     boolean isNetworkSlow() {
         return pipeline.isNetworkSlow();
     }

@@ -15,6 +15,9 @@ import org.agrona.DirectBuffer;
  */
 final class Pipeline {
 
+    /** Bounds the uncommitted entries, full ones included, unless the pipeline's depth is larger. */
+    private static final int MAX_UNCOMMITTED_COUNT = 256;
+
     private final RaftContext context;
     private final SegmentStore log;
     private final long firstIndex;
@@ -29,7 +32,7 @@ final class Pipeline {
         this.context = context;
         log = context.log;
         firstIndex = log.getLastIndex() + 1;
-        timer = new CommitTimer(firstIndex, context.config.pipelineDepth());
+        timer = new CommitTimer(firstIndex, Math.max(MAX_UNCOMMITTED_COUNT, context.config.pipelineDepth()));
         primary = new ReplicationStream(context, context.peers[0]);
         standby = new ReplicationStream(context, context.peers[1]);
         lastAppendNs = nowNs;
@@ -76,7 +79,7 @@ final class Pipeline {
     /** Returns the time from which an entry may be appended, or {@link Long#MAX_VALUE} if that takes an event. */
     long getNextAppendTimeNs() {
         int depth = context.config.pipelineDepth();
-        long uncommittedCount = log.getLastIndex() - Math.max(context.getCommitIndex(), firstIndex - 1);
+        long uncommittedCount = countUncommittedEntries();
         if (uncommittedCount >= depth || !log.hasCapacity(ReplicatedLog.MAX_ENTRY_LENGTH)) {
             return Long.MAX_VALUE;
         }
@@ -86,6 +89,14 @@ final class Pipeline {
         }
         // Even spacing keeps the entries from leaving in one burst per round trip.
         return lastAppendNs + timer.getMeanLatencyNs() / depth;
+    }
+
+    boolean canAppendFullEntry() {
+        return countUncommittedEntries() < MAX_UNCOMMITTED_COUNT && log.hasCapacity(ReplicatedLog.MAX_ENTRY_LENGTH);
+    }
+
+    private long countUncommittedEntries() {
+        return log.getLastIndex() - Math.max(context.getCommitIndex(), firstIndex - 1);
     }
 
     void appendEntry(DirectBuffer payload, int offset, int length, long nowNs) {

@@ -98,6 +98,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public boolean canAppendFullEntry() {
+        return leader != null && leader.canAppendFullEntry(clock.nanoTime());
+    }
+
+    @Override
     public long getNextAppendTimeNs() {
         return leader == null ? Long.MAX_VALUE : leader.getNextAppendTimeNs(clock.nanoTime());
     }
