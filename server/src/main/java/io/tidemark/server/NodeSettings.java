@@ -6,6 +6,7 @@ import io.tidemark.escrow.OpeningAllocation;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.NodeEnvironment;
@@ -84,12 +85,18 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 .setRetentionBytes(Math.min(maxRetentionBytes, tuning.getLong(Setting.LOG_RETENTION_KIB) << 10))
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
                 .setBatchesFollowerApplies(true)
+                // A shared log syncs all the time anyway, so the earlier of two followers shortens a commit.
+                .setStandbyLazy(!topology.getProcessOf(node.id()).isShared())
                 .setName(node.name())
                 .setPreferredLeader(topology.getPreferredLeader(node.getGroup()))
                 .setSuccessorOffset(topology.getSuccessorOffset(node.getGroup()))
                 .setLostReplica(lostReplica)
                 .build();
-        return ReplicaConfig.createDefault(
+        ReplicaConfig config = ReplicaConfig.createDefault(
                 node.id(), topology.layout().getGroupCount(), LogFactory.fromConfig(logConfig));
+        // Half of a shard's work is done once an entry, so short entries would slow its catch-up.
+        return topology.layout().getRole(node.getGroup()) == Role.LEDGER
+                ? config.withMaxEntryInputBytes(Integer.MAX_VALUE)
+                : config;
     }
 }

@@ -14,8 +14,8 @@ final class Applier {
     /** Bounds the time of one poll, so that a replica with a backlog does not delay the commits on its event loop. */
     private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
-    /** About 2 ms of work. With less, the other replicas of the loop would leave a busy leader too little time to catch up. */
-    private static final int MAX_LEADER_BYTES_PER_POLL = 24 << 10;
+    /** Under 1 ms of work. With less, the other replicas of the loop would leave a busy leader too little time to catch up. */
+    private static final int MAX_LEADER_BYTES_PER_POLL = 8 << 10;
 
     /** A few milliseconds of work, for which a failover or a query may have to wait. */
     private static final int MAX_BYTES_PER_BATCH = 64 << 10;

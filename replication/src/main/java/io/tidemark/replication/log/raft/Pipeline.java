@@ -131,7 +131,8 @@ final class Pipeline {
     long replicateEntries(int snapshotFollower, long nowNs) {
         primary.releaseEntries();
         long overdueNs = timer.getOverdueTimeNs(Math.min(log.getSyncedIndex(), primary.getCountedIndex()) + 1);
-        if (nowNs >= overdueNs || !context.config.isStandbyLazy() || standby.getFollower() == eagerFollower) {
+        boolean isLazy = context.config.isStandbyLazy() || isNetworkSlow();
+        if (nowNs >= overdueNs || !isLazy || standby.getFollower() == eagerFollower) {
             standby.releaseEntries();
             overdueNs = Long.MAX_VALUE;
         }
