@@ -24,7 +24,8 @@ final class LoadBaseline {
     /** The lag behind the baseline estimates how long a cancel waits in its socket. */
     private static final long MAX_LAG_NS = MILLISECONDS.toNanos(600);
 
-    private final long[] samples = new long[SAMPLE_COUNT];
+    /** The newest {@link #ONSET_PERIOD_COUNT} do not count yet, or a mild overload would be the baseline once it has filled a queue. */
+    private final long[] samples = new long[SAMPLE_COUNT + ONSET_PERIOD_COUNT];
 
     /** The total of the admitted requests at the start of each recent period. */
     private final long[] totalsByPeriod = new long[ONSET_PERIOD_COUNT + 1];
@@ -40,9 +41,9 @@ final class LoadBaseline {
     /** {@code admittedTotal} counts the gateway's requests. The caller passes it before each admission. */
     void recordTotal(long admittedTotal, long nowNs) {
         long newPeriod = Math.floorDiv(nowNs, PERIOD_NS);
-        for (period = Math.max(period, newPeriod - SAMPLE_COUNT - 1); period < newPeriod; period++) {
+        for (period = Math.max(period, newPeriod - samples.length - 1); period < newPeriod; period++) {
             if (period != backPressurePeriod) {
-                sampleIndex = (sampleIndex + 1) % SAMPLE_COUNT;
+                sampleIndex = (sampleIndex + 1) % samples.length;
                 samples[sampleIndex] = admittedTotal - totalsByPeriod[getIndex(period)];
             }
             totalsByPeriod[getIndex(period + 1)] = admittedTotal;
@@ -54,7 +55,8 @@ final class LoadBaseline {
         if (period - backPressurePeriod > ONSET_PERIOD_COUNT) {
             onsetNs = (period - ONSET_PERIOD_COUNT) * PERIOD_NS;
             onsetTotal = totalsByPeriod[getIndex(period - ONSET_PERIOD_COUNT)];
-            long[] sortedSamples = samples.clone();
+            long[] sortedSamples = new long[SAMPLE_COUNT];
+            Arrays.setAll(sortedSamples, index -> samples[(sampleIndex + 1 + index) % samples.length]);
             Arrays.sort(sortedSamples);
             countPerPeriod = sortedSamples[SAMPLE_COUNT / 2];
             isCatchUp = countPerPeriod > 0;

@@ -38,6 +38,13 @@ class LoadBaselineTest {
     }
 
     @Test
+    void floodThatTakesASecondToFillAQueueIsNoCatchUp() {
+        admitFreely(1_000, 14);
+
+        assertThat(admitWithBackPressure(1, 0)).isFalse();
+    }
+
+    @Test
     void lostCapacityIsNoCatchUpOnceRequestsWaitForOver600Ms() {
         assertThat(admitWithBackPressure(1_100, 5)).isTrue();
         assertThat(admitWithBackPressure(200, 5)).isFalse();

@@ -16,7 +16,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class OverloadTest {
 
     @ParameterizedTest
-    @CsvSource({"GATEWAY, 1.5", "GATEWAY, 5", "ENGINE, 1.5", "ENGINE, 5", "SHARD, 1.5", "SHARD, 5", "DISK, 5"})
+    @CsvSource({
+        "GATEWAY, 1.5",
+        "GATEWAY, 5",
+        "ENGINE, 1.5",
+        "ENGINE, 5",
+        "SHARD, 1.5",
+        "SHARD, 5",
+        "DISK, 1.5",
+        "DISK, 5"
+    })
     void excessOrdersAreRejectedAndAllOtherRequestsStayTimely(Bottleneck bottleneck, double load) {
         int durationSeconds = Integer.getInteger("overload.seconds", 4);
 
@@ -31,7 +40,7 @@ class OverloadTest {
             value = "B572: a mild overload becomes the baseline and counts as a catch-up, so a cancel takes over 1 s",
             withExceptions = AssertionError.class)
     void requestsStayTimelyInAMildOverloadOfTheDisk() {
-        excessOrdersAreRejectedAndAllOtherRequestsStayTimely(Bottleneck.DISK, 1.5);
+        new OverloadRun(1, Bottleneck.DISK).verifyOverload(/* load= */ 1.25, Duration.ofSeconds(4));
     }
 
     /** The simulated client sends every order, as a FIX engine does. */
