@@ -11,4 +11,6 @@ the command's ledger time is from before the decision. Three senders broke that.
 
 Letting the number decide alone would fix B632 and B634 too. But a sender whose numbers fall, as after a clock was set back, could then block nobody.
 
+The cost of B632: log time omits an outage, so a command that waits through one can seem older than another sender's change from just before it. It is then rejected, with the advice to repeat it.
+
 B631: a settlement ends exemptions and replaces marks and price limits, but a repetition of those commands still reported them as in force.

@@ -101,6 +101,21 @@ class LoweredLimitTest extends ScriptedTest {
         assertThat(describeEvents(bid)).contains(CANCEL_FOR_MEMBER_LIMIT.formatted(2));
     }
 
+    /** The random simulation requires no completion during such a cut. */
+    @Test
+    void limitDoesNotWaitForACutOffGatewayWhoseOrdersFit() {
+        var fitting = createBuy(0, 5, "90");
+        var excess = createBuy(1, 20, "90");
+        assertSucceeds(fitting, excess);
+        exchange.getCluster().blockGroupLink(0, getEngineGroup(0));
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+
+        assertResponse(createMemberLimit(10), Reason.NONE);
+
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isEqualTo(1);
+        assertThat(isCancelled(excess)).isTrue();
+    }
+
     @Test
     void cancelsOfManyOrdersTakeSeveralSteps() {
         assertSucceeds(createMemberLimit(3_000));
