@@ -16,7 +16,9 @@ import io.tidemark.protocol.wire.CreditReturnEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.FillReportEncoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LoggedTransferEncoder;
+import io.tidemark.protocol.wire.PositionConfirmationEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import java.io.IOException;
@@ -126,6 +128,21 @@ class ClusterCheckerTest {
         assertViolation(
                 AuditedPromise.EXACTLY_ONCE,
                 "the long position of account A in C is 1 at the ledger",
+                cluster.checker::checkFinalState);
+    }
+
+    @Test
+    void detectsALedgerThatGrantsAHedgeCreditWithoutAConfirmation() {
+        trade();
+        byte[] confirmation = Messages.encode(
+                new PositionConfirmationEncoder(),
+                message ->
+                        message.longLots(1).shortLots(1).replacesAll(Flag.TRUE).complete(Flag.TRUE));
+        cluster.injectHiddenMessage(0, LEDGER, confirmation);
+
+        assertViolation(
+                AuditedPromise.MARGIN_WITHIN_EQUITY,
+                "collected and pending margin are 0.00",
                 cluster.checker::checkFinalState);
     }
 
