@@ -5,7 +5,7 @@ the market maker's shard. The two views also needed a special case each for rese
 and a late grant of a reserve counted twice and cancelled funded orders (B510).
 
 **Rule.** The shard collects the gross margin of the reported positions, less the hedge credit of the confirmed ones, plus the withheld credit ([escrow](../docs/escrow.md#fills-in-transit)). A fill adds one product to a sum.
-At 300,000 orders/s, the p99 of the shard's applies fell from 10 ms to 2 to 5 ms in one run. What remains there is 0.07 cores for confirmations and 0.11 for passes. The first figure predates a cache of each account's confirmed credit.
+At 300,000 orders/s, the p99 of the shard's applies fell from 10 ms to 2 to 5 ms in one run. What remains there is 0.07 cores for confirmations and 0.11 for passes.
 The shard's classes did not shrink: 712 lines became about 690, plus 60 for the losses that 0.4.0 has in transit.
 
 ## Options
@@ -27,7 +27,7 @@ The shard's classes did not shrink: 712 lines became about 690, plus 60 for the 
 - **`EngineStatus` looked unnecessary.** Without it, a withdrawal that needs the credit of a fill which the gateway cannot get stayed undecided for 30 s. The simulator's progress check found that.
 - **A shortfall first counted collected margin plus loans.** It then cut the reserve that an unseen fill had used, which frees nothing, and left unfunded orders at another gateway (`fillThatTheGatewayLacksHidesNoRealShortfall`).
 - **A retention needs no funds, so nothing bounded it.** At extreme marks it overflowed in the engine (`ExtremeValueTest`).
-- **Steps trusted the bound.** A first step of one lot took the jump of the reserve's bound, 12,890 in place of 90, as the size of all later steps (`DelayedChannelPropertyTest`, seed 2). A new close also passed as a step of size 0 within a hold (`UpgradeInTransitTest`, seed 1948).
+- **Steps trusted the bound.** A first step of one lot took the jump of the reserve's bound, 12,890, as the size of all later steps (`DelayedChannelPropertyTest`, seed 2). A new close also passed as a step of size 0 within a hold (`UpgradeInTransitTest`, seed 1948).
 - **After an upgrade,** a swept loan can hold a reserve that fills have used, and the shard cannot tell before the gateway's first entry (seed 884). It counts no such loan until then.
 - **The first `UpgradeInTransitTest` passed with the importer's rules removed.** It detects their removal since it spends all funds right after the upgrade.
 
