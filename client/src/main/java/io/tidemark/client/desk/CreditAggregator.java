@@ -71,7 +71,7 @@ final class CreditAggregator {
                 funds.cash(),
                 inDoubt,
                 Math.max(0, funds.withdrawableEquity() - funds.requirement() - frozen));
-        return new MemberCredit(figures, funds.pool() - funds.blocked(), holdings);
+        return new MemberCredit(figures, funds.pool(), holdings);
     }
 
     private MemberCredit.Holding splitLoan(int member, LedgerFunds.Loan loan) {

@@ -5,7 +5,11 @@ import io.tidemark.protocol.admin.FixedPoint.Cents;
 import java.math.BigDecimal;
 import java.util.List;
 
-/** Where a member's recorded equity is: in the shard's {@code pool}, collected, or in {@code holdings}. */
+/**
+ * Where a member's recorded equity is: in the shard's {@code pool}, collected, or in {@code holdings}.
+ *
+ * @param pool includes what the shard itself has frozen for the member's closes
+ */
 public record MemberCredit(MemberFigures figures, @Cents long pool, List<Holding> holdings) {
     public BigDecimal decimalPool() {
         return FixedPoint.convertCents(pool);

@@ -49,6 +49,17 @@ class CreditAggregatorTest {
                 .returns(75L, MemberFigures::inDoubt);
     }
 
+    @Test
+    void fundsThatTheShardBlocksCountAsFrozenAndStayInThePool() throws IOException {
+        var funds = new LedgerFunds("M", 0, 1_000, 1_000, 1_000, 200, 200, 0, 0, 0, 800, List.of(), 1_000, 300);
+        var cluster = new FixedResults(Map.of(LAYOUT.getShardGroup(0), new Page<>(List.of(funds), null)));
+
+        MemberCredit credit = new MemberQueries(cluster).getCredit("M");
+
+        assertThat(credit.pool()).isEqualTo(1_000 - 200);
+        assertThat(credit.figures()).returns(300L, MemberFigures::frozen).returns(500L, MemberFigures::available);
+    }
+
     /** Each group answers every request with its one result, or times out if it has none. */
     private record FixedResults(Map<Integer, Object> resultsByGroup) implements AdminCaller {
         @Override
