@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The valuation of a withdrawal. FRONT is the lead, and M has 20,000. */
 class WorstProfitTest {
@@ -53,6 +54,19 @@ class WorstProfitTest {
 
         assertThat(getWithdrawable()).isEqualTo("19620.00");
         market.assertMarks("90", "90", "90");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B657: a withdrawal takes the requirement at the marks, which partners can lower",
+            withExceptions = AssertionError.class)
+    void falseMarkFreesNoMarginOfAShortPosition() {
+        market.executeTrade("L", "M", "FRONT", Effect.OPEN, 100, "100");
+        String withdrawable = getWithdrawable();
+
+        market.openLots("FRONT", 40, "80");
+
+        assertThat(getWithdrawable()).isEqualTo(withdrawable);
     }
 
     static LongStream listSeeds() {
