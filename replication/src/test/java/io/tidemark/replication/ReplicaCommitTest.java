@@ -86,6 +86,27 @@ class ReplicaCommitTest {
         assertThat(leader.getReplica().getStateMachine().historyHash).isEqualTo(cluster.getMachine(0).historyHash);
     }
 
+    @Test
+    void fullEntriesExceedThePipelineDepthUpToTheLimitOfUnappliedInput() {
+        pauseFollowers();
+        // Each round submits 900,000 bytes, and the limit is 1.5 MiB.
+        submitBacklog();
+        assertThat(leader.getReplica().getPendingCommandBytes()).isLessThanOrEqualTo(8 << 10);
+        submitBacklog();
+        assertThat(leader.getReplica().getPendingCommandBytes()).isBetween(200_000, 230_000);
+
+        cluster.simulation.healFaults();
+
+        cluster.waitUntil(() -> cluster.getMachine(1).receivedCounts[0] == 120_000, 2000);
+    }
+
+    private void submitBacklog() {
+        for (int count = 0; count < 60_000; count++) {
+            cluster.sendMessages(0, 1, 1, 8);
+        }
+        cluster.runForMs(10);
+    }
+
     private void waitUntilLeaderHasSyncedEntry() {
         long syncCount = leader.getDisk().getSyncCount();
         cluster.waitUntil(() -> leader.getDisk().getSyncCount() > syncCount, 100);

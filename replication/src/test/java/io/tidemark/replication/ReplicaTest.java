@@ -12,8 +12,9 @@ import org.junit.jupiter.api.Test;
 class ReplicaTest {
     private SequenceCluster cluster = new SequenceCluster(config -> config);
 
+    /** They are 15,000 bytes of input, and an entry takes 8 KiB. */
     @Test
-    void waitingCommandsShareOneEntry() {
+    void waitingCommandsShareEntries() {
         long entryCount = cluster.getCounters(0).appliedEntryCount();
         for (int index = 0; index < 1000; index++) {
             cluster.sendMessages(0, 1, 1, 8);
@@ -21,7 +22,7 @@ class ReplicaTest {
         cluster.runForMs(10_000);
 
         assertThat(cluster.getMachine(0).sentCounts[1]).isEqualTo(1000);
-        assertThat(cluster.getCounters(0).appliedEntryCount()).isEqualTo(entryCount + 1);
+        assertThat(cluster.getCounters(0).appliedEntryCount()).isEqualTo(entryCount + 2);
     }
 
     @Test

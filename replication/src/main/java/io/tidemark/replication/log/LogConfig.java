@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  * @param exclusionDelayNs how long a follower may be silent before the other two replicas exclude it
  * @param pipelineDepth the largest number of uncommitted entries, apart from full ones
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
+ *     It always does where a hop outlasts a sync.
  *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
  *     neither is scarce (journal/commit-pipeline.md)
  * @param batchesFollowerApplies whether a follower applies its entries every 50 ms on a background thread.

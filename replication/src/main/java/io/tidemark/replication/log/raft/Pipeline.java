@@ -11,7 +11,8 @@ import org.agrona.DirectBuffer;
  * <p>A commit needs two synced copies, so only the <em>primary</em> follower receives each entry at once, while the leader
  * syncs its own copy. The <em>standby</em> receives entries in batches, a few times a second, which saves a third of the syncs
  * and half of the packets. When the primary or the leader's own disk is overdue, the standby receives everything at once,
- * and if it overtakes the primary the two swap roles (journal/commit-pipeline.md).
+ * and if it overtakes the primary the two swap roles (journal/commit-pipeline.md). Without {@link LogConfig#isStandbyLazy}
+ * and on a fast network, both receive each entry at once (journal/commit-path.md).
  */
 final class Pipeline {
 
