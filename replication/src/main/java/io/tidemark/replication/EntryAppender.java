@@ -101,7 +101,8 @@ final class EntryAppender {
     }
 
     private boolean canAppendFullEntry() {
-        long unappliedBytes = unappliedPositions.isEmpty() ? 0 : records.getStartPosition() - unappliedPositions.peekLong();
+        long unappliedBytes =
+                unappliedPositions.isEmpty() ? 0 : records.getStartPosition() - unappliedPositions.peekLong();
         return records.fillsEntry() && unappliedBytes < maxUnappliedInputBytes && log.canAppendFullEntry();
     }
 

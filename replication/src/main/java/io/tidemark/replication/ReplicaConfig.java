@@ -30,17 +30,30 @@ public record ReplicaConfig(
                 logFactory,
                 DEFAULT_MAX_PENDING_COMMAND_BYTES,
                 DEFAULT_MAX_ENTRY_INPUT_BYTES,
- DEFAULT_MAX_UNAPPLIED_INPUT_BYTES,
+                DEFAULT_MAX_UNAPPLIED_INPUT_BYTES,
                 ChannelConfig.DEFAULT);
     }
 
     public ReplicaConfig withChannels(ChannelConfig channelConfig) {
         return new ReplicaConfig(
-                node, groupCount, logFactory, maxPendingCommandBytes, maxEntryInputBytes, maxUnappliedInputBytes, channelConfig);
+                node,
+                groupCount,
+                logFactory,
+                maxPendingCommandBytes,
+                maxEntryInputBytes,
+                maxUnappliedInputBytes,
+                channelConfig);
     }
 
     /** Limits the input in flight to {@code byteCount} times the pipeline's depth. The simulator scales it to its slow nodes. */
     public ReplicaConfig withMaxEntryInputBytes(int byteCount) {
-        return new ReplicaConfig(node, groupCount, logFactory, maxPendingCommandBytes, byteCount, /* maxUnappliedInputBytes= */ 0, channels);
+        return new ReplicaConfig(
+                node,
+                groupCount,
+                logFactory,
+                maxPendingCommandBytes,
+                byteCount,
+                /* maxUnappliedInputBytes= */ 0,
+                channels);
     }
 }

@@ -15,9 +15,8 @@ import java.util.concurrent.TimeUnit;
  * @param exclusionDelayNs how long a follower may be silent before the other two replicas exclude it
  * @param pipelineDepth the largest number of uncommitted entries, apart from full ones
  * @param isStandbyLazy whether the follower that a commit does not need receives and syncs entries in large batches.
- *     It always does where a hop outlasts a sync.
- *     Turning it off gains the faster of two answers, for 1.5 times the syncs and twice the packets, which pays only where
- *     neither is scarce (journal/commit-pipeline.md)
+ *     It always does where a hop outlasts a sync. Turning it off gains the faster of two responses, for more syncs and twice the
+ *     packets, which pays on a shared node (journal/commit-path.md)
  * @param batchesFollowerApplies whether a follower applies its entries every 50 ms on a background thread.
  *     A node always does; tests that inspect a follower leave it off
  * @param preferredLeader the replica that campaigns first when the whole group starts, and to which the leadership returns
