@@ -150,14 +150,15 @@
     <field name="engine" id="4" type="int32"/>
   </sbe:message>
 
-  <!-- Gateway to every shard: it funds closes by this many spreads. From shard 0, it holds for all gateways, because
-       each has applied them or takes no order until it has. -->
+  <!-- Gateway to every shard: it funds closes by this many spreads. From shard 0, it holds for the lost gateways, which
+       take no order until they have them. -->
   <sbe:message name="SpreadCount" id="323" sinceVersion="4">
     <field name="spreadCount" id="1" type="int32"/>
   </sbe:message>
 
   <!-- Gateway to every shard: it funds closes by the margin rates and minimum margins of this change. From shard 0, it
-       holds for all gateways, as a SpreadCount does. -->
+       holds for the lost gateways, as a SpreadCount does. A shard then sends it to the gateways whose own it lacks, and
+       they send it back. -->
   <sbe:message name="MarginTermsAck" id="324" sinceVersion="4">
     <field name="changeNumber" id="1" type="int64"/>
   </sbe:message>

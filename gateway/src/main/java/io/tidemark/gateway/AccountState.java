@@ -68,7 +68,10 @@ final class AccountState {
     /** The part of {@link #unfundedReserve} that the orders may keep, because the shard withholds it from grants. */
     long carriedDeficit;
 
-    /** Whether that is what the need exceeds the relaxed need by. Otherwise it is of orders from before a fence or an upgrade. */
+    /** The part of {@link #unfundedReserve} that the shard keeps from grants. It outlasts the carried deficit while the orders lack funds. */
+    long heldDeficit;
+
+    /** Whether the carried deficit is what the need exceeds the relaxed need by. Otherwise it is of orders from before a fence or an upgrade. */
     boolean isRelaxed;
 
     /** Whether the rest of the deficit is a lack of funds. Otherwise an earlier bound proves that the reserve suffices. */
@@ -194,10 +197,9 @@ final class AccountState {
         return closeReserve + withheldCredit;
     }
 
-    /** Returns what the shard keeps from grants. A relaxed reserve adds nothing while it lacks funds, because that would deny its own claim. */
+    /** Returns what the shard keeps from grants. */
     long getShardHold() {
-        return MarginMath.capCents(lossHold
-                + (isRelaxed && unfundedReserve > carriedDeficit ? 0 : Math.min(carriedDeficit, unfundedReserve)));
+        return MarginMath.capCents(lossHold + heldDeficit);
     }
 
     long getUsableReserve() {
@@ -217,7 +219,7 @@ final class AccountState {
         output.writeBoolean(isUsed);
         if (isUsed) {
             Snapshots.writeLongs(
-                    output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve, lossHold);
+                    output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve, lossHold, heldDeficit);
             Snapshots.writeLongs(output, hasConfirmedLots ? marginVersion : -1, hedgeCredit, linearSlack, orderedBound);
             output.writeLong(hasConfirmedLots ? hedgedProducts : -1);
             Snapshots.writeLongs(output, bisectedOrderKey, claimedReserve, claimedReserve > 0 ? reserveDeadlineNs : 0);
@@ -239,6 +241,7 @@ final class AccountState {
             carriedDeficit = input.readLong();
             revokedReserve = input.readLong();
             lossHold = input.readLong();
+            heldDeficit = input.readLong();
             marginVersion = input.readLong();
             hedgeCredit = input.readLong();
             linearSlack = input.readLong();

@@ -302,6 +302,7 @@ final class CloseReserves {
         account.unfundedReserve = 0;
         account.isDeficitDue = false;
         account.carriedDeficit = 0;
+        account.heldDeficit = 0;
         account.isRelaxed = false;
         account.bisectedOrderKey = ReserveNeeds.NO_LEG;
     }
@@ -389,9 +390,12 @@ final class CloseReserves {
         boolean isDeficitDue =
                 isReview(kind) || account.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
         confirmed.beginConfirmation(account, holder.getEpoch());
+        boolean isCreditChangeExact = true;
         if (account.hasUnconfirmedLots) {
             account.hasUnconfirmedLots = false;
-            confirmed.confirmHeldLots(account, margins.getTerms());
+            boolean hadStaleLots = needs.hasStaleLots(account);
+            isCreditChangeExact = !confirmed.confirmHeldLots(account, margins.getTerms())
+                    || !(hadStaleLots || needs.hasStaleLots(account));
         }
         needs.loadPositions(account);
         needs.updateLinearFigures(account);
@@ -422,8 +426,7 @@ final class CloseReserves {
             needs.loadPositions(account);
             relaxedNeed = Math.min(need, needs.computeRelaxedNeed(account));
         }
-        long releasedCents =
-                applyNeed(account, need, relaxedNeed, covered, /* replacesRelaxation= */ kind == Resize.RELAXED);
+        long releasedCents = applyNeed(account, kind, need, relaxedNeed, covered, isCreditChangeExact);
         account.isDeficitDue = isDeficitDue && account.unfundedReserve > account.carriedDeficit;
         if (account.isExitingSpread) {
             exits.reviewExit(account, account.unfundedReserve - account.carriedDeficit);
@@ -449,13 +452,17 @@ final class CloseReserves {
                 Math.max(0, covered + account.unfundedReserve));
     }
 
-    /** Ends the confirmation with a reserve of {@code relaxedNeed}, up to {@code covered}. Returns the cents that become idle. */
+    /**
+     * Ends the confirmation with a reserve of {@code relaxedNeed}, up to {@code covered}. Returns the cents that become idle. The slice
+     * gets only what is certain to exceed {@code need}. The rest leaves the loan in the confirmation, which the shard must have first.
+     *
+     * @param isCoveredExact false if {@code covered} depends on a stale mark. The shard then takes all of the frozen reserve
+     */
     private long applyNeed(
-            AccountState account, long need, long relaxedNeed, long covered, boolean replacesRelaxation) {
+            AccountState account, Resize kind, long need, long relaxedNeed, long covered, boolean isCoveredExact) {
         long reserve = Math.max(0, Math.min(relaxedNeed, covered));
-        long excess = Math.max(0, account.closeReserve - reserve);
-        // The rest pays for the credit that the fills have removed, so no order may reuse it.
-        long releasedCents = Math.min(excess, Math.max(0, covered - reserve));
+        long excess = Math.max(0, account.closeReserve - (isCoveredExact ? reserve : 0));
+        long releasedCents = isCoveredExact ? Math.min(excess, Math.max(0, covered - need)) : 0;
         long withheldChange = reserve - (account.getReserve() - excess);
         changeReserve(account, -excess, withheldChange);
         long previousHold = account.getShardHold();
@@ -463,12 +470,16 @@ final class CloseReserves {
         account.carriedDeficit = previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT
                 ? Math.max(0, need - reserve - account.unfundedReserve)
                 : Math.min(previousCarriedDeficit, need - reserve);
-        if (replacesRelaxation && (account.isRelaxed || need - relaxedNeed >= account.carriedDeficit)) {
+        if (kind == Resize.RELAXED && (account.isRelaxed || need - relaxedNeed >= account.carriedDeficit)) {
             account.carriedDeficit = need - relaxedNeed;
             account.isRelaxed = true;
         }
         account.isRelaxed &= account.carriedDeficit > 0;
         account.unfundedReserve = need - reserve;
+        // A new relaxation adds nothing to the hold while the reserve lacks funds, because that would deny its own claim.
+        boolean awaitsClaim = account.isRelaxed && account.unfundedReserve > account.carriedDeficit;
+        account.heldDeficit = Math.min(
+                account.unfundedReserve, Math.max(account.heldDeficit, awaitsClaim ? 0 : account.carriedDeficit));
         boolean hasNewHold =
                 account.getShardHold() != previousHold || previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT;
         confirmed.endConfirmation(account, withheldChange, excess - releasedCents, hasNewHold);

@@ -47,6 +47,8 @@ import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LeaseSuspensionDecoder;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.MarginCallStatusDecoder;
+import io.tidemark.protocol.wire.MarginTermsAckDecoder;
+import io.tidemark.protocol.wire.MarginTermsAckEncoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
@@ -653,6 +655,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case StepPermitReturnDecoder.TEMPLATE_ID ->
                 stepPermits.onReturned(wrapDecoder(new StepPermitReturnDecoder(), buffer, offset)
                         .member());
+            case MarginTermsAckDecoder.TEMPLATE_ID -> {
+                long changeNumber = wrapDecoder(new MarginTermsAckDecoder(), buffer, offset).changeNumber();
+                writer.send(sourceGroup, writer.begin(new MarginTermsAckEncoder()).changeNumber(changeNumber));
+            }
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);
             case ExposureQueryDecoder.TEMPLATE_ID ->

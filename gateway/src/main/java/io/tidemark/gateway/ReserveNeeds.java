@@ -90,6 +90,18 @@ final class ReserveNeeds {
         return countEntries(account) > MAX_SMALL_ENTRY_COUNT;
     }
 
+    /** Returns whether the credit of the confirmed positions depends on a stale mark. */
+    boolean hasStaleLots(AccountState account) {
+        PositionStore lots = confirmed.getLots();
+        for (int entry = 0; margins.getStaleCount() > 0 && entry < lots.getEntryCount(account.index); entry++) {
+            int contract = lots.getEntryContract(account.index, entry);
+            if (margins.getRanges().getMinMargin(contract) < margins.getRanges().getMaxMargin(contract)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Starts a computation on the confirmed positions, without any order. */
     CreditRanges loadPositions(AccountState account) {
         evaluationCount++;

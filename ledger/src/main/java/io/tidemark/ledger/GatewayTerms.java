@@ -11,7 +11,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /** Bounds the spreads, margin rates and minimum margins by which each gateway funds closes. It may apply a change later than the shard. */
 final class GatewayTerms {
@@ -49,6 +52,10 @@ final class GatewayTerms {
     private final Terms[] terms;
 
     private int minSpreadCount;
+
+    // Of the commands that shard 0 has completed: the spreads, and the changes that are in reductions.
+    private int completeSpreadCount;
+    private final Set<Long> completeChangeNumbers = new TreeSet<>();
 
     GatewayTerms(int gatewayCount, int spreadCount) {
         spreadCounts = new int[gatewayCount];
@@ -108,10 +115,29 @@ final class GatewayTerms {
         Arrays.setAll(terms, this::computeTerms);
     }
 
-    /**
-     * Returns whether the terms of {@code gateway} have changed. Only the latest acknowledgement that precedes its change is kept,
-     * and shard 0 repeats each when the command completes.
-     */
+    void completeSpreads(int spreadCount) {
+        completeSpreadCount = Math.max(completeSpreadCount, spreadCount);
+    }
+
+    /** Returns the gateways whose acknowledgement of {@code changeNumber} is missing. */
+    BitSet completeChange(long changeNumber) {
+        var gateways = new BitSet();
+        for (Reduction reduction : reductions) {
+            if (reduction.changeNumber() == changeNumber) {
+                completeChangeNumbers.add(changeNumber);
+                gateways.or(reduction.pendingGateways());
+            }
+        }
+        return gateways;
+    }
+
+    /** Returns whether the terms of {@code gateway} have changed. */
+    boolean applyCompleteChanges(int gateway) {
+        boolean hasChanged = spreadCounts[gateway] < completeSpreadCount && raiseSpreadCount(gateway, completeSpreadCount);
+        return removeReductions(gateway, completeChangeNumbers::contains) || hasChanged;
+    }
+
+    /** Returns whether the terms of {@code gateway} have changed. Only the latest acknowledgement that precedes its change is kept. */
     boolean acknowledgeChange(int gateway, long changeNumber, long nowNs) {
         if (changeNumber >= lastChangeNumber) {
             lateGateways.clear(gateway);
@@ -120,13 +146,7 @@ final class GatewayTerms {
             earlyChangeNumbers[gateway] = changeNumber;
             earlyAckTimesNs[gateway] = nowNs;
         }
-        for (Reduction reduction : reductions) {
-            if (reduction.changeNumber() == changeNumber) {
-                reduction.pendingGateways().clear(gateway);
-            }
-        }
-        reductions.removeIf(reduction -> reduction.pendingGateways().isEmpty());
-        return updateTerms(gateway);
+        return removeReductions(gateway, number -> number == changeNumber);
     }
 
     /** Returns whether the terms of {@code gateway} have changed. */
@@ -152,6 +172,8 @@ final class GatewayTerms {
             output.writeLong(reduction.previousValue());
             Snapshots.writeBits(output, reduction.pendingGateways());
         });
+        output.writeInt(completeSpreadCount);
+        Snapshots.writeEach(output, completeChangeNumbers, output::writeLong);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -170,6 +192,8 @@ final class GatewayTerms {
             Snapshots.readBits(input, reduction.pendingGateways());
             reductions.add(reduction);
         });
+        completeSpreadCount = input.readInt();
+        Snapshots.readEach(input, () -> completeChangeNumbers.add(input.readLong()));
         Arrays.setAll(terms, this::computeTerms);
     }
 
@@ -181,6 +205,17 @@ final class GatewayTerms {
         if (!gateways.isEmpty()) {
             reductions.add(new Reduction(changeNumber, isMarginRate, index, previousValue, gateways));
         }
+    }
+
+    private boolean removeReductions(int gateway, LongPredicate isChangeSelected) {
+        for (Reduction reduction : reductions) {
+            if (isChangeSelected.test(reduction.changeNumber())) {
+                reduction.pendingGateways().clear(gateway);
+            }
+        }
+        reductions.removeIf(reduction -> reduction.pendingGateways().isEmpty());
+        completeChangeNumbers.retainAll(reductions.stream().map(Reduction::changeNumber).toList());
+        return updateTerms(gateway);
     }
 
     private boolean updateTerms(int gateway) {

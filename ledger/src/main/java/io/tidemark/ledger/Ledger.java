@@ -355,6 +355,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         publishFills();
         leases.endEntry();
         confirmations.confirmReclaimedEpochs();
+        termsCredits.updateLostGateways(leases);
         corrector.runSlice(this::onRevalued);
         int tradingDay = getTradingDay();
         settlement.settleIfReady();

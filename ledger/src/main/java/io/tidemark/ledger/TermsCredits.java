@@ -4,13 +4,16 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.MarginTermsAckEncoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
-import java.util.function.IntPredicate;
 
-/** Blocks the margin that a new spread, a lower margin rate or a lower minimum margin frees, until the account's gateway has that change. */
+/**
+ * Blocks the margin that a new spread, a lower margin rate or a lower minimum margin frees, until the account's gateway has announced
+ * that change. The announcement follows the gateway's confirmations, so shard 0's completion replaces it only for a lost gateway.
+ */
 final class TermsCredits {
     private final Shard shard;
     private final Members members;
@@ -41,11 +44,31 @@ final class TermsCredits {
     }
 
     void onSpreadCount(int sourceGroup, int spreadCount) {
-        updateTerms(sourceGroup, gateway -> gatewayTerms.raiseSpreadCount(gateway, spreadCount));
+        if (shard.layout.getRole(sourceGroup) == Role.LEDGER) {
+            gatewayTerms.completeSpreads(spreadCount);
+        } else if (gatewayTerms.raiseSpreadCount(sourceGroup, spreadCount)) {
+            onTermsChanged(sourceGroup);
+        }
     }
 
     void onMarginTermsAck(int sourceGroup, long changeNumber) {
-        updateTerms(sourceGroup, gateway -> gatewayTerms.acknowledgeChange(gateway, changeNumber, shard.getNowNs()));
+        if (shard.layout.getRole(sourceGroup) == Role.LEDGER) {
+            // An acknowledgement that has preceded its change may have been discarded, so the gateway repeats it.
+            gatewayTerms.completeChange(changeNumber).stream()
+                    .forEach(gateway -> shard.writer.send(
+                            gateway, shard.writer.begin(new MarginTermsAckEncoder()).changeNumber(changeNumber)));
+        } else if (gatewayTerms.acknowledgeChange(sourceGroup, changeNumber, shard.getNowNs())) {
+            onTermsChanged(sourceGroup);
+        }
+    }
+
+    /** Gives the lost gateways the terms of the complete commands. The shard has all fills of their orders. */
+    void updateLostGateways(GrantedLeases leases) {
+        for (int gateway = 0; gatewayTerms.mayDiffer(shard.getReferenceData()) && gateway < shard.layout.gatewayCount(); gateway++) {
+            if (leases.isLost(gateway) && gatewayTerms.applyCompleteChanges(gateway)) {
+                onTermsChanged(gateway);
+            }
+        }
     }
 
     /** Returns whether {@code gateway} is about to get margin terms that this shard has. */
@@ -92,18 +115,10 @@ final class TermsCredits {
         gatewayTerms.readSnapshot(input);
     }
 
-    /**
-     * @param sourceGroup a gateway, or a shard that speaks for all gateways
-     * @param updater returns whether it has changed the terms of a gateway
-     */
-    private void updateTerms(int sourceGroup, IntPredicate updater) {
-        var gateways = new BitSet();
-        for (int gateway = 0; gateway < shard.layout.gatewayCount(); gateway++) {
-            boolean isSelected = gateway == sourceGroup || shard.layout.getRole(sourceGroup) == Role.LEDGER;
-            gateways.set(gateway, isSelected && updater.test(gateway));
-        }
+    /** Frees the margin that the previous terms of {@code gateway} have blocked. */
+    private void onTermsChanged(int gateway) {
         blockedAccounts.stream()
-                .filter(account -> gateways.get(shard.getReferenceData().getAccountGateway(account)))
+                .filter(account -> shard.getReferenceData().getAccountGateway(account) == gateway)
                 .forEach(changedAccounts::set);
         updateChangedAccounts();
     }

@@ -143,7 +143,7 @@ final class ReserveSections {
                     0,
                     revokedReserve, /* lossHold */
                     0);
-            Snapshots.writeLongs(output, /* marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[4]);
+            Snapshots.writeLongs(output, /* heldDeficit, marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[5]);
             output.writeLong(/* hedgedProducts */ -1);
             Snapshots.writeLongs(
                     output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);

@@ -89,6 +89,8 @@ final class CloseSections {
 
         Snapshots.writeBits(output, blockedAccounts);
         getField(gatewayPositions, "gatewayTerms", GatewayTerms.class).writeSnapshot(output);
+        output.writeInt(/* completeSpreadCount */ 0);
+        output.writeInt(/* completeChangeNumbers */ 0);
 
         Snapshots.writeEach(output, losses, loss -> {
             output.writeInt(loss.engine());

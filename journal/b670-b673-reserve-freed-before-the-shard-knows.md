@@ -1,0 +1,24 @@
+# B670 to B673: a reserve was freed before the shard had its replacement
+
+Four wrong accepts at constant marks, found by reading the rule for closes. `ReserveInTransitTest` shows each, and passes without its fault.
+
+| Bug | Cause | Margin call |
+|---|---|---|
+| B670 | Shard 0's completion of a new spread or a lower rate stood for every gateway. It overtook the gateway's withheld credit or loss hold on the way to the member's shard | 6,000 on 20,000, and 5,000 on 10,000 |
+| B671 | With a stale month, a confirmation took the difference of two upper bounds as the credit that a fill removed: 2,000 instead of 20,000. The rest went into the slice | 1,000 on 10,000 |
+| B672 | A relaxation released reserve into the slice while its hold was still in the channel | 9,000 on 91,000 |
+| B673 | A further deficit set a relaxed reserve's hold to 0, although the reserve was already released and no cancel could reach the engine | 30,000 on 91,000 |
+
+## Rules
+
+- Only a gateway's own announcement frees margin, because it follows its confirmations in the channel. The completion stands in for it
+  once this shard has reclaimed the gateway.
+- The slice gets only what is certain to exceed the whole need. Anything else leaves the loan inside the confirmation.
+- A hold falls only as the unfunded need does. So a close that was relaxed once needs the hold and the new deficit at the next mark.
+
+## Rejected
+
+- Delaying the gateway's `ChangeAck` until every shard has its confirmations. A shard that lacks a fenced gateway's last fill would still free too early.
+- Excluding the whole reserve from new orders after a confirmation at a stale mark. Every market maker would fund it twice during an engine's outage.
+
+A first test of B672 closed the stale month. That gets no relaxation, and the slice returns a release at once unless an order is parked.
