@@ -219,7 +219,14 @@ final class AccountState {
         output.writeBoolean(isUsed);
         if (isUsed) {
             Snapshots.writeLongs(
-                    output, closeReserve, withheldCredit, unfundedReserve, carriedDeficit, revokedReserve, lossHold, heldDeficit);
+                    output,
+                    closeReserve,
+                    withheldCredit,
+                    unfundedReserve,
+                    carriedDeficit,
+                    revokedReserve,
+                    lossHold,
+                    heldDeficit);
             Snapshots.writeLongs(output, hasConfirmedLots ? marginVersion : -1, hedgeCredit, linearSlack, orderedBound);
             output.writeLong(hasConfirmedLots ? hedgedProducts : -1);
             Snapshots.writeLongs(output, bisectedOrderKey, claimedReserve, claimedReserve > 0 ? reserveDeadlineNs : 0);

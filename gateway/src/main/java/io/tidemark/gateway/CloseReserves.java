@@ -152,12 +152,13 @@ final class CloseReserves {
         return account.unfundedReserve - account.carriedDeficit < previousDeficit;
     }
 
-    /** Has the shard withhold {@code cents} for the losses of the account's closes. */
-    void setLossHold(AccountState account, long cents) {
+    /** Has the shard withhold {@code cents} for the losses of the account's closes, and returns {@code spentReserve} of the reserve to it. */
+    void setLossHold(AccountState account, long cents, long spentReserve) {
         if (cents != account.lossHold) {
             account.lossHold = cents;
+            changeReserve(account, -spentReserve, /* withheldCents= */ 0);
             confirmed.beginConfirmation(account, holder.getEpoch());
-            confirmed.endConfirmation(account, /* withheldChange= */ 0, /* spentReserve= */ 0, /* hasNewHold= */ true);
+            confirmed.endConfirmation(account, /* withheldChange= */ 0, spentReserve, /* hasNewHold= */ true);
         }
     }
 
@@ -476,7 +477,8 @@ final class CloseReserves {
         }
         account.isRelaxed &= account.carriedDeficit > 0;
         account.unfundedReserve = need - reserve;
-        // A new relaxation adds nothing to the hold while the reserve lacks funds, because that would deny its own claim.
+        // A new relaxation adds nothing to the hold while the reserve lacks funds, because that would deny its own
+        // claim.
         boolean awaitsClaim = account.isRelaxed && account.unfundedReserve > account.carriedDeficit;
         account.heldDeficit = Math.min(
                 account.unfundedReserve, Math.max(account.heldDeficit, awaitsClaim ? 0 : account.carriedDeficit));

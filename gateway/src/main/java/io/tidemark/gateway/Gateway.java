@@ -192,10 +192,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         var exits = new SpreadExits(settings, contracts, positions, stepPermits);
         reserves = new CloseReserves(accounts, holder, margins, confirmed, reserveNeeds, exits);
         reserveClaims = new ReserveClaims(layout, holder, reserves, closeCancels, writer);
-        reserveChanges =
-                new ReserveChanges(accounts, positions, orders, holder, margins, confirmed, reserves, reserveClaims);
-        exemptCloses = new ExemptCloses(accounts, contracts, reserves);
         lossHolds = new LossHolds(accounts, contracts, orders, reserves);
+        reserveChanges = new ReserveChanges(
+                accounts, positions, orders, holder, margins, confirmed, reserves, reserveClaims, lossHolds);
+        exemptCloses = new ExemptCloses(accounts, contracts, reserves);
         reserveReviews =
                 new ReserveReviews(accounts, margins, reserves, reserveClaims, exemptCloses, lossHolds, writer);
         credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, margins, counters);
@@ -656,8 +656,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 stepPermits.onReturned(wrapDecoder(new StepPermitReturnDecoder(), buffer, offset)
                         .member());
             case MarginTermsAckDecoder.TEMPLATE_ID -> {
-                long changeNumber = wrapDecoder(new MarginTermsAckDecoder(), buffer, offset).changeNumber();
-                writer.send(sourceGroup, writer.begin(new MarginTermsAckEncoder()).changeNumber(changeNumber));
+                long changeNumber =
+                        wrapDecoder(new MarginTermsAckDecoder(), buffer, offset).changeNumber();
+                writer.send(
+                        sourceGroup, writer.begin(new MarginTermsAckEncoder()).changeNumber(changeNumber));
             }
             case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
             case RemovalAckDecoder.TEMPLATE_ID -> massCancelConfirmations.onAcknowledgement(sourceGroup);

@@ -28,14 +28,25 @@ final class LossHolds {
                         .filter(order -> !order.isOpening)
                         .mapToLong(close -> computeFreedMargin(close, previous))
                         .reduce(account.lossHold, LossHolds::addCents);
-                reserves.setLossHold(account, freedCents == 0 ? 0 : Math.min(freedCents, sumUnsecuredLosses(account)));
+                reserves.setLossHold(
+                        account,
+                        freedCents == 0 ? 0 : Math.min(freedCents, sumUnsecuredLosses(account)),
+                        /* spentReserve= */ 0);
             }
+        }
+    }
+
+    /** Release 0.4.0 has kept those losses in the close reserve. */
+    void adoptUpgradedLosses(AccountState account) {
+        if (account.closeReserve > 0) {
+            long cents = Math.min(account.closeReserve, sumUnsecuredLosses(account));
+            reserves.setLossHold(account, cents, /* spentReserve= */ cents);
         }
     }
 
     /** Lowers the hold after closes have ended, or the marks have reached their losses. */
     void reviewHold(AccountState account) {
-        reserves.setLossHold(account, Math.min(account.lossHold, sumUnsecuredLosses(account)));
+        reserves.setLossHold(account, Math.min(account.lossHold, sumUnsecuredLosses(account)), /* spentReserve= */ 0);
     }
 
     private long computeFreedMargin(Order close, ReferenceData previous) {

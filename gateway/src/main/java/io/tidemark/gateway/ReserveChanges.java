@@ -23,6 +23,7 @@ final class ReserveChanges {
     private final ConfirmedPositions confirmed;
     private final CloseReserves reserves;
     private final ReserveClaims claims;
+    private final LossHolds lossHolds;
 
     /** Whether the reserves are those of release 0.4.0, and no positions are confirmed. */
     private boolean isUpgradePending;
@@ -35,7 +36,8 @@ final class ReserveChanges {
             SampledMargins margins,
             ConfirmedPositions confirmed,
             CloseReserves reserves,
-            ReserveClaims claims) {
+            ReserveClaims claims,
+            LossHolds lossHolds) {
         this.accounts = accounts;
         this.positions = positions;
         this.orders = orders;
@@ -44,6 +46,7 @@ final class ReserveChanges {
         this.confirmed = confirmed;
         this.reserves = reserves;
         this.claims = claims;
+        this.lossHolds = lossHolds;
     }
 
     /** Follows an {@code Allocation} that the holder has applied. A sweep must find the funds that the orders do not need. */
@@ -106,6 +109,7 @@ final class ReserveChanges {
         }
         for (AccountState account : accounts.getAccounts()) {
             claims.abandonClaim(account);
+            lossHolds.adoptUpgradedLosses(account);
             adoptAccount(account);
         }
     }

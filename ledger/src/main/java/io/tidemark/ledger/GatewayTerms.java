@@ -133,7 +133,8 @@ final class GatewayTerms {
 
     /** Returns whether the terms of {@code gateway} have changed. */
     boolean applyCompleteChanges(int gateway) {
-        boolean hasChanged = spreadCounts[gateway] < completeSpreadCount && raiseSpreadCount(gateway, completeSpreadCount);
+        boolean hasChanged =
+                spreadCounts[gateway] < completeSpreadCount && raiseSpreadCount(gateway, completeSpreadCount);
         return removeReductions(gateway, completeChangeNumbers::contains) || hasChanged;
     }
 
@@ -214,7 +215,8 @@ final class GatewayTerms {
             }
         }
         reductions.removeIf(reduction -> reduction.pendingGateways().isEmpty());
-        completeChangeNumbers.retainAll(reductions.stream().map(Reduction::changeNumber).toList());
+        completeChangeNumbers.retainAll(
+                reductions.stream().map(Reduction::changeNumber).toList());
         return updateTerms(gateway);
     }
 

@@ -56,7 +56,8 @@ final class TermsCredits {
             // An acknowledgement that has preceded its change may have been discarded, so the gateway repeats it.
             gatewayTerms.completeChange(changeNumber).stream()
                     .forEach(gateway -> shard.writer.send(
-                            gateway, shard.writer.begin(new MarginTermsAckEncoder()).changeNumber(changeNumber)));
+                            gateway,
+                            shard.writer.begin(new MarginTermsAckEncoder()).changeNumber(changeNumber)));
         } else if (gatewayTerms.acknowledgeChange(sourceGroup, changeNumber, shard.getNowNs())) {
             onTermsChanged(sourceGroup);
         }
@@ -64,7 +65,9 @@ final class TermsCredits {
 
     /** Gives the lost gateways the terms of the complete commands. The shard has all fills of their orders. */
     void updateLostGateways(GrantedLeases leases) {
-        for (int gateway = 0; gatewayTerms.mayDiffer(shard.getReferenceData()) && gateway < shard.layout.gatewayCount(); gateway++) {
+        for (int gateway = 0;
+                gatewayTerms.mayDiffer(shard.getReferenceData()) && gateway < shard.layout.gatewayCount();
+                gateway++) {
             if (leases.isLost(gateway) && gatewayTerms.applyCompleteChanges(gateway)) {
                 onTermsChanged(gateway);
             }

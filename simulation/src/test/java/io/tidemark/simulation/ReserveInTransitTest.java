@@ -3,9 +3,9 @@ package io.tidemark.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.margin.Bounds;
-import io.tidemark.margin.Product;
 import io.tidemark.margin.CarriedPositions;
 import io.tidemark.margin.Exchange;
+import io.tidemark.margin.Product;
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Money;
@@ -226,7 +226,15 @@ class ReserveInTransitTest {
         ReferenceDataBuilder builder = ReferenceData.builder();
         for (String product : List.of("X", "Y", "Z", "PADDING")) {
             // No order or trade has the mark volume, so the marks stay constant.
-            builder.addProduct(new Product(product, 1_000, 0, 1_000_000, 1_000_000, Bounds.MAX_ORDER_QUANTITY, Product.NO_LEAD, Bounds.MAX_MARK_VOLUME));
+            builder.addProduct(new Product(
+                    product,
+                    1_000,
+                    0,
+                    1_000_000,
+                    1_000_000,
+                    Bounds.MAX_ORDER_QUANTITY,
+                    Product.NO_LEAD,
+                    Bounds.MAX_MARK_VOLUME));
         }
         builder.addContract("X1", "X", 0, "10", "1", "100", "90", "110", "0", 1)
                 .addContract("X2", "X", 1, "10", "1", "100", "90", "110", "0", 1)

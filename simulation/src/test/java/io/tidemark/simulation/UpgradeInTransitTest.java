@@ -14,6 +14,7 @@ import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
@@ -153,6 +154,22 @@ class UpgradeInTransitTest {
         blockedChannels.clear();
         runForMs(1_000);
         assertExactlyAvailable(12_000_00);
+    }
+
+    /** B674. The close loses 6,000. At the lower rate it frees 1,200, and release 0.4.0 reserves 4,200 of the rest. */
+    @Test
+    void lossThatALowerRateHasAddedToTheReserveIsNotLent() throws IOException {
+        sendOrder(0, X1, Side.SELL, Effect.CLOSE, 60, "90");
+        runForMs(20);
+        byte[] command =
+                new SimulatedRequest.OperatorCommand("rate", new Command.SetMarginRate("P", 200)).encodeMessage();
+        applyEntry(SHARD, machine -> machine.onCommand(new UnsafeBuffer(command), 0, command.length));
+        runForMs(200);
+
+        upgradeGroups();
+        runForMs(20);
+
+        assertExactlyAvailable(14_600_00);
     }
 
     private void assertExactlyAvailable(long cents) {

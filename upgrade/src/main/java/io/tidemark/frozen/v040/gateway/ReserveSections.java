@@ -143,7 +143,8 @@ final class ReserveSections {
                     0,
                     revokedReserve, /* lossHold */
                     0);
-            Snapshots.writeLongs(output, /* heldDeficit, marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[5]);
+            Snapshots.writeLongs(
+                    output, /* heldDeficit, marginVersion, hedgeCredit, linearSlack, orderedBound */ new long[5]);
             output.writeLong(/* hedgedProducts */ -1);
             Snapshots.writeLongs(
                     output, /* bisectedOrderKey */ 0, account.claimedCloseReserve, account.reserveDeadlineNs);

@@ -1,4 +1,4 @@
-# B670 to B673: a reserve was freed before the shard had its replacement
+# B670 to B674: a reserve was freed before the shard had its replacement
 
 Four wrong accepts at constant marks, found by reading the rule for closes. `ReserveInTransitTest` shows each, and passes without its fault.
 
@@ -8,6 +8,9 @@ Four wrong accepts at constant marks, found by reading the rule for closes. `Res
 | B671 | With a stale month, a confirmation took the difference of two upper bounds as the credit that a fill removed: 2,000 instead of 20,000. The rest went into the slice | 1,000 on 10,000 |
 | B672 | A relaxation released reserve into the slice while its hold was still in the channel | 9,000 on 91,000 |
 | B673 | A further deficit set a relaxed reserve's hold to 0, although the reserve was already released and no cancel could reach the engine | 30,000 on 91,000 |
+
+B674 is of the same kind. Release 0.4.0 kept the loss that a lower rate leaves unsecured in the close reserve, and the upgrade released it:
+4,200 in `UpgradeInTransitTest`. That part now becomes the shard's loss hold.
 
 ## Rules
 
