@@ -71,7 +71,7 @@ final class AccountState {
     /** The part of {@link #unfundedReserve} that the shard keeps from grants. It outlasts the carried deficit while the orders lack funds. */
     long heldDeficit;
 
-    /** Whether the carried deficit is what the need exceeds the relaxed need by. Otherwise it is of orders from before a fence or an upgrade. */
+    /** Whether the carried deficit is what the need exceeds the relaxed need by. Otherwise it is of orders from before a fence or an upgrade, or of a fill at a stale mark. */
     boolean isRelaxed;
 
     /** Whether the rest of the deficit is a lack of funds. Otherwise an earlier bound proves that the reserve suffices. */

@@ -392,17 +392,20 @@ final class CloseReserves {
                 isReview(kind) || account.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
         confirmed.beginConfirmation(account, holder.getEpoch());
         boolean isCreditChangeExact = true;
+        long excessCreditChange = 0;
         if (account.hasUnconfirmedLots) {
             account.hasUnconfirmedLots = false;
             boolean hadStaleLots = needs.hasStaleLots(account);
+            long previousExcessCredit = needs.computeExcessCredit(account);
             isCreditChangeExact = !confirmed.confirmHeldLots(account, margins.getTerms())
                     || !(hadStaleLots || needs.hasStaleLots(account));
+            excessCreditChange = needs.computeExcessCredit(account) - previousExcessCredit;
         }
         needs.loadPositions(account);
         needs.updateLinearFigures(account);
-        // The reserve that leaves the credit less the reserve unchanged.
-        long covered =
-                account.getReserve() + (previousCredit == Long.MAX_VALUE ? 0 : account.hedgeCredit - previousCredit);
+        // The reserve that leaves the credit less the reserve unchanged at the latest marks.
+        long covered = account.getReserve()
+                + (previousCredit == Long.MAX_VALUE ? 0 : account.hedgeCredit - previousCredit - excessCreditChange);
 
         long need = ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0);
         long idleCents = getIdleFunds(account);
@@ -457,7 +460,8 @@ final class CloseReserves {
      * Ends the confirmation with a reserve of {@code relaxedNeed}, up to {@code covered}. Returns the cents that become idle. The slice
      * gets only what is certain to exceed {@code need}. The rest leaves the loan in the confirmation, which the shard must have first.
      *
-     * @param isCoveredExact false if {@code covered} depends on a stale mark. The shard then takes all of the frozen reserve
+     * @param isCoveredExact false if {@code covered} depends on a stale mark. The shard then takes all of the frozen reserve, and
+     *     holds what the deficit grows by
      */
     private long applyNeed(
             AccountState account, Resize kind, long need, long relaxedNeed, long covered, boolean isCoveredExact) {
@@ -468,9 +472,10 @@ final class CloseReserves {
         changeReserve(account, -excess, withheldChange);
         long previousHold = account.getShardHold();
         long previousCarriedDeficit = account.carriedDeficit;
+        long addedDeficit = Math.max(0, need - reserve - account.unfundedReserve);
         account.carriedDeficit = previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT
-                ? Math.max(0, need - reserve - account.unfundedReserve)
-                : Math.min(previousCarriedDeficit, need - reserve);
+                ? addedDeficit
+                : Math.min(previousCarriedDeficit + (isCoveredExact ? 0 : addedDeficit), need - reserve);
         if (kind == Resize.RELAXED && (account.isRelaxed || need - relaxedNeed >= account.carriedDeficit)) {
             account.carriedDeficit = need - relaxedNeed;
             account.isRelaxed = true;

@@ -102,6 +102,15 @@ final class ReserveNeeds {
         return false;
     }
 
+    /** Returns what stale marks add to the greatest credit of the confirmed positions, beyond their credit at the latest marks. */
+    long computeExcessCredit(AccountState account) {
+        if (!hasStaleLots(account)) {
+            return 0;
+        }
+        long credit = contracts.getPortfolio().computeOffsetMargin(confirmed.getLots(), account.index);
+        return Math.max(0, loadPositions(account).getMaxCredit() - Math.max(0, credit));
+    }
+
     /** Starts a computation on the confirmed positions, without any order. */
     CreditRanges loadPositions(AccountState account) {
         evaluationCount++;

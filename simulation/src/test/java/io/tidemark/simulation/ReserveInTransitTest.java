@@ -158,6 +158,57 @@ class ReserveInTransitTest {
         }
     }
 
+    /** B675. The close reserves 50,000. A fill of 200 lots removes a credit of 40,000, or 44,000 at the upper limit of X2. */
+    @Nested
+    class PartialFillAtAStaleMark extends SecondShardTest {
+        PartialFillAtAStaleMark() {
+            super("70000", positions -> positions.add(0, X1, 1_200, 0).add(0, X2, 0, 1_000));
+        }
+
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void confirmationFreesNoReserveThatTheOpenLotsNeed(boolean isLinkBlocked) {
+            exchange.enableSnapshotChecks();
+            var close = createOrder(0, X2, Side.BUY, Effect.CLOSE, 500, "100");
+            assertSucceeds(close);
+            if (isLinkBlocked) {
+                exchange.getCluster().blockGroupLink(0, getEngineGroup(1));
+            }
+            runForMs(3_000);
+
+            fillOrder(close, 200, "100");
+            spendFunds(1);
+            fillOrder(close, 300, "100");
+
+            assertNoMarginCall();
+        }
+    }
+
+    /** B675. The close reserves 20,000. A fill of 100 lots removes that much credit, or 2,000 at the upper limit of X2. */
+    @Nested
+    class PartialFillOfABalancedHedge extends SecondShardTest {
+        PartialFillOfABalancedHedge() {
+            super("20000", positions -> positions.add(0, X1, 1_000, 0).add(0, X2, 0, 1_000));
+        }
+
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void confirmationCausesNoShortfall(boolean isLinkBlocked) {
+            var close = createOrder(0, X2, Side.BUY, Effect.CLOSE, 200, "100");
+            assertSucceeds(close);
+            if (isLinkBlocked) {
+                exchange.getCluster().blockGroupLink(0, getEngineGroup(1));
+            }
+            runForMs(3_000);
+
+            fillOrder(close, 100, "100");
+            runForMs(1_000);
+            healFaults();
+
+            assertThat(describeEvents(close)).containsExactly("accepted 200", "filled 100");
+        }
+    }
+
     /**
      * The close is accepted with a linear reserve, so the shard retains nothing. It raises the requirement from 10,000 to 40,000 and
      * reserves 80,000. A stale mark of X2 raises that need to 100,000, of which the relaxed need is 50,000.

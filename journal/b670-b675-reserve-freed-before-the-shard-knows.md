@@ -1,4 +1,4 @@
-# B670 to B674: a reserve was freed before the shard had its replacement
+# B670 to B675: a reserve was freed before the shard had its replacement
 
 Four wrong accepts at constant marks, found by reading the rule for closes. `ReserveInTransitTest` shows each, and passes without its fault.
 
@@ -12,11 +12,15 @@ Four wrong accepts at constant marks, found by reading the rule for closes. `Res
 B674 is of the same kind. Release 0.4.0 kept the loss that a lower rate leaves unsecured in the close reserve, and the upgrade released it:
 4,200 in `UpgradeInTransitTest`. That part now becomes the shard's loss hold.
 
+B675 is the rest of B671. The same difference also freed 4,000 that a partly filled close still needed, or raised the withheld credit into a
+false shortfall. A random run showed both, once it also required that the worst requirement plus all idle and grantable funds fit the equity.
+
 ## Rules
 
 - Only a gateway's own announcement frees margin, because it follows its confirmations in the channel. The completion stands in for it
   once this shard has reclaimed the gateway.
 - The slice gets only what is certain to exceed the whole need. Anything else leaves the loan inside the confirmation.
+- A confirmation changes the reserve by the credit at the latest marks, even if they are stale. The shard holds what the deficit grows by.
 - A hold falls only as the unfunded need does. So a close that was relaxed once needs the hold and the new deficit at the next mark.
 
 ## Rejected
