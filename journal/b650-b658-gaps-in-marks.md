@@ -17,5 +17,14 @@ Rejected:
 - Adding the lead's move during the delay to the forwarded mark. The mark may follow that move, which would then count twice. So the mark of B653 stays 100 until its own evidence or an operator moves it.
 - Taking the median after each trade for B655. That is not constant time. Blocks are sure to show a price only if 39 consecutive lots reach it.
 
-B658 is open, and follows from the rule that only the lead moves idle months. `FairPricePropertyTest` fails at seed 6 unless the market's month is designated.
-Each month's provisional spread could extend the other months' ranges, but then 20 lots in the thinnest month would hold back the withdrawals of every holder of a product whose lead is briefly idle.
+## An idle lead (B658)
+
+Only the lead moves idle months, so a fall that only another month showed was in no other range. Release 0.4.0 changed the lead by itself.
+
+Now a month's evidence that contradicts its mark, plus its provisional spread, is converted into a move of the lead and limited by the lead's evidence.
+Every other month's range gets the prices that this move would give it. No mark moves, and no state is added. `IdleLeadTest` has the cases.
+
+- The rule was first rejected for its cost, which remains: 20 lots in the thinnest month limit the withdrawals of every holder of a product whose lead has neither a trade in the last second nor a quote.
+  Five cases of `UnconfirmedGainsTest` withhold 100 or 200 more. Paying out a loss is worse, and `desk confirm-marks` releases the amount.
+- Extending the ranges at each report of the lead, by the provisional spreads, would undo a confirmation at the next poll, and would miss a fall that partners reverse within 1 s.
+- Orders and margin calls still use the idle months' old marks until an operator runs `desk lead`.

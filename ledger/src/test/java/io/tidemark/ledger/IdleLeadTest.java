@@ -6,8 +6,8 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** M is long 50 lots of FRONT, which is the default lead. The market trades only BACK, which falls to 90. */
 class IdleLeadTest {
@@ -21,11 +21,40 @@ class IdleLeadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B658: a fall that only another month shows is not in the range of an idle lead",
-            withExceptions = AssertionError.class)
     void fallCountsTowardAWithdrawalIfTheLeadIsIdle() {
         assertThatFallCounts();
+    }
+
+    @Test
+    void fallMovesNoOtherMarkAndCountsUntilAConfirmation() {
+        assertThatFallCounts();
+        market.assertMarks("100", "100", "90");
+
+        market.completeCommand(new Command.ConfirmMarks("P"));
+        market.openLots("BACK", 5_000, "90");
+
+        assertWithheld("0.00");
+    }
+
+    @Test
+    void fallInStepsCountsForAThirdMonth() {
+        market.executeTrade("M", "L", "NEXT", Effect.OPEN, 50, "100");
+
+        market.openLots("BACK", 5_000, "95");
+        market.openLots("BACK", 5_000, "90");
+
+        assertWithheld("5000.00");
+    }
+
+    @Test
+    void fallCountsOnlyDownToTheBidOfTheLead() {
+        market.executeTrade("M", "L", "FRONT", Effect.OPEN, 50, "100");
+        market.exchange.sendOrder("C", "FRONT", Side.BUY, Effect.OPEN, 20, "99");
+        market.openLots("BACK", 5_000, "100");
+
+        market.openLots("BACK", 5_000, "90");
+
+        assertWithheld("500.00");
     }
 
     private void assertThatFallCounts() {
@@ -34,7 +63,11 @@ class IdleLeadTest {
 
         market.openLots("BACK", 5_000, "90");
 
+        assertWithheld("5000.00");
+    }
+
+    private void assertWithheld(String expected) {
         LedgerFunds funds = market.exchange.getFunds("M");
-        assertThat(Money.format(funds.withdrawableEquity() - funds.cash())).isEqualTo("-5000.00");
+        assertThat(Money.format(funds.cash() - funds.withdrawableEquity())).isEqualTo(expected);
     }
 }

@@ -31,7 +31,8 @@ class UnconfirmedGainsTest {
     void markOfOneContractConfirmsNoGainOfAnother() {
         buyLots("BACK", 9, "100");
         reverseFall("BACK");
-        assertWithheld("1000");
+        // The lead is idle, so the fall also counts for the lot of FRONT.
+        assertWithheld("1100");
 
         market.completeCommand(createMark("FRONT", "100"));
         assertWithheld("1000");
@@ -62,17 +63,19 @@ class UnconfirmedGainsTest {
 
         market.openLots("NEXT", 100, "101");
 
-        assertWithheld("1000");
+        // The lead is idle, so the fall also counts for the lot of FRONT.
+        assertWithheld("1100");
     }
 
     @Test
-    void unchangedPositionNeedsNoMarkAfterAFillInAnotherContract() {
+    void markOfTheTradedMonthLeavesOnlyTheIdleLeadUnconfirmed() {
         buyLots("BACK", 9, "100");
         reverseFall("BACK");
 
         market.completeCommand(createMark("BACK", "100"));
 
-        assertWithheld("0");
+        // The lead is idle, so the fall also counts for the lot of FRONT.
+        assertWithheld("100");
     }
 
     @Test
@@ -288,7 +291,8 @@ class UnconfirmedGainsTest {
 
         market.healChannels();
 
-        assertWithheld("100");
+        // The lead is idle, so one long lot of each month counts at 90.
+        assertWithheld("300");
     }
 
     @Test
@@ -498,7 +502,8 @@ class UnconfirmedGainsTest {
 
         market.healChannels();
 
-        assertWithheld("100");
+        // The lead is idle, so the fall also counts for the lot of FRONT.
+        assertWithheld("200");
     }
 
     @ParameterizedTest

@@ -192,6 +192,20 @@ final class ContractMark {
         }
     }
 
+    /** Returns the move that the lead has yet to make if {@code price} anticipates it. */
+    long computeAnticipatedMove(long price) {
+        return unscaleMove(add(add(price, -value), provisionalSpread));
+    }
+
+    /** Adds the prices that a move of the lead by {@code leadMove} would add to the range. */
+    void observeAnticipatedMove(long leadMove) {
+        if (leadMove != 0) {
+            addImpliedPrice(leadMove);
+            extendRange(
+                    PriceMath.roundToTick(add(add(value, -provisionalSpread), scaleMove(leadMove)), terms.tickSize()));
+        }
+    }
+
     /** Lets a mark that a bound has stopped use wider bounds. Only new evidence does that, not the change of the limits. */
     void releaseMark() {
         if (value != prices.mark) {

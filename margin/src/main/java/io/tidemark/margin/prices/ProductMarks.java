@@ -2,6 +2,7 @@ package io.tidemark.margin.prices;
 
 import static io.tidemark.margin.prices.PriceMath.INFINITY;
 import static io.tidemark.margin.prices.PriceMath.add;
+import static io.tidemark.margin.prices.PriceMath.clamp;
 
 import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.base.Snapshots;
@@ -188,8 +189,13 @@ final class ProductMarks {
         long ceiling = mark.evidence.computeCeiling(mark.terms);
         if (mark == lead) {
             updateLead(floor, ceiling, hasTrades);
-        } else if (isCounted) {
-            mark.updateSpread(floor, ceiling, lead.value);
+        } else {
+            long evidentPrice = clamp(mark.prices.mark, floor, ceiling);
+            extendOtherRanges(mark, Math.min(evidentPrice, report.tradedLow));
+            extendOtherRanges(mark, Math.max(evidentPrice, report.tradedHigh));
+            if (isCounted) {
+                mark.updateSpread(floor, ceiling, lead.value);
+            }
         }
         mark.observeEvidence(floor, ceiling);
         mark.observeTrades();
@@ -201,6 +207,22 @@ final class ProductMarks {
         }
         if (hasTrades || !isValid) {
             onInputChange();
+        }
+    }
+
+    /** As far as the lead's evidence allows, {@code evidentPrice} of {@code follower} may be a move of the whole product. */
+    private void extendOtherRanges(ContractMark follower, long evidentPrice) {
+        if (evidentPrice == follower.prices.mark) {
+            return;
+        }
+        long leadMove = clamp(
+                follower.computeAnticipatedMove(evidentPrice),
+                Math.min(0, add(lead.evidence.computeFloor(lead.terms), -lead.value)),
+                Math.max(0, add(lead.evidence.computeCeiling(lead.terms), -lead.value)));
+        for (ContractMark mark : contracts) {
+            if (mark != follower && !mark.isExpired) {
+                mark.observeAnticipatedMove(leadMove);
+            }
         }
     }
 
