@@ -6,6 +6,7 @@ import io.tidemark.server.api.MarkRoutes;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Parameters;
 
 /** The commands for leads and mark volumes, and the confirmation of marks. */
@@ -28,7 +29,11 @@ final class MarkCommands {
         @Parameters(index = "0", paramLabel = "PRODUCT", description = "The product's name.")
         String product;
 
-        @Parameters(index = "1", paramLabel = "LOTS", description = "Full-size lots, from 1 to 2000.")
+        @Parameters(
+                index = "1",
+                paramLabel = "LOTS",
+                showDefaultValue = Visibility.NEVER,
+                description = "Full-size lots, from 1 to 2000.")
         long lots;
 
         @Override
