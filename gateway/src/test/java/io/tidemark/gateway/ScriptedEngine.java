@@ -227,16 +227,17 @@ final class ScriptedEngine {
         if (order == null) {
             return;
         }
-        int extraLots = amendment.quantity()
-                - Math.max(amendment.gatewayQuantity(), order.filledQuantity)
-                - order.getEngineLots();
+        // A version that stays a close needs no lots, as in the real engine.
+        boolean isOpening = order.isOpening || amendment.effect() == Effect.OPEN;
+        int gatewayQuantity = isOpening ? amendment.gatewayQuantity() : amendment.quantity();
+        int extraLots = amendment.quantity() - Math.max(gatewayQuantity, order.filledQuantity) - order.getEngineLots();
         Reason reason = amendment.quantity() > order.filledQuantity || amendment.refusal() != Reason.NONE
                 ? checkLimits(order, extraLots, amendment.refusal())
                 : Reason.INVALID_QUANTITY;
         if (reason == Reason.NONE) {
-            order.gatewayQuantity = amendment.gatewayQuantity();
+            order.gatewayQuantity = gatewayQuantity;
             order.quantity = amendment.quantity();
-            order.isOpening |= amendment.effect() == Effect.OPEN;
+            order.isOpening = isOpening;
             order.price = amendment.price();
             order.lotMargin = amendment.effect() == Effect.AUTO && !order.isOpening ? 0 : amendment.lotMargin();
         }
