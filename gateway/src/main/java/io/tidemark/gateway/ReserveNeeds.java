@@ -90,6 +90,27 @@ final class ReserveNeeds {
         return countEntries(account) > MAX_SMALL_ENTRY_COUNT;
     }
 
+    /** Returns whether the credit of the confirmed positions depends on a stale mark. */
+    boolean hasStaleLots(AccountState account) {
+        PositionStore lots = confirmed.getLots();
+        for (int entry = 0; margins.getStaleCount() > 0 && entry < lots.getEntryCount(account.index); entry++) {
+            int contract = lots.getEntryContract(account.index, entry);
+            if (margins.getRanges().getMinMargin(contract) < margins.getRanges().getMaxMargin(contract)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns what stale marks add to the greatest credit of the confirmed positions, beyond their credit at the latest marks. */
+    long computeExcessCredit(AccountState account) {
+        if (!hasStaleLots(account)) {
+            return 0;
+        }
+        long credit = contracts.getPortfolio().computeOffsetMargin(confirmed.getLots(), account.index);
+        return Math.max(0, loadPositions(account).getMaxCredit() - Math.max(0, credit));
+    }
+
     /** Starts a computation on the confirmed positions, without any order. */
     CreditRanges loadPositions(AccountState account) {
         evaluationCount++;
