@@ -233,7 +233,7 @@ final class Matcher {
 
     /** The book may have changed during the wait, so a failure counts only against a maker that needs as much. */
     private void onMakerClaimResolved(BookOrder taker, int makerMember, ClaimResult result) {
-        if (result != ClaimResult.UNAVAILABLE) {
+        if (result == ClaimResult.DENIED) {
             // A sweep of many short orders may need a round trip for each, but waits for a silent ledger only once.
             taker.setDeadlineNs(holder.getParkDeadlineNs());
         }
@@ -330,6 +330,10 @@ final class Matcher {
             if (makerResult == ClaimResult.GRANTED) {
                 reservedCredit -= takerTopUp;
                 executeTrade(taker, maker, quantity, lotMargin);
+                if (makerTopUp > 0) {
+                    // Not at the grant: the taker's and the maker's can alternate without a trade.
+                    taker.setDeadlineNs(holder.getParkDeadlineNs());
+                }
             } else if (makerResult == ClaimResult.PENDING) {
                 releaseReservedCredit(taker);
                 return WAITING;

@@ -13,6 +13,7 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -65,13 +66,32 @@ class RestingTopUpTest {
                 .containsExactly("removed 2", "filled 1 2@100 2000+1000", "filled 3 2@100 2000+1000");
     }
 
+    /** B635: neither slice may keep its grant while the order waits for the other's. */
+    @Test
+    void topUpsOfTwoMembersThatAlternateWithoutATradeTimeOut() {
+        fixture.removeOrder(2);
+        sendAllocation(/* member= */ 0, /* amount= */ 0, /* allowance= */ 0);
+        fixture.placeOrder(3, FUNDED_ACCOUNT, Side.SELL, 2, 100, TimeInForce.IOC);
+
+        for (int grantCount = 0; grantCount < 100; grantCount++) {
+            fixture.advanceTime(TimeUnit.MILLISECONDS.toNanos(10));
+            sendAllocation(/* member= */ grantCount % 2, /* amount= */ 1000, /* allowance= */ 0);
+        }
+
+        assertThat(fixture.gatewayOutput).anyMatch(report -> report.startsWith("removed 3"));
+    }
+
     private void grantTopUp() {
+        sendAllocation(/* member= */ 1, /* amount= */ 1000, /* allowance= */ 1000);
+    }
+
+    private void sendAllocation(int member, long amount, long allowance) {
         fixture.deliverMessage(
-                SHARD_GROUP,
+                EngineFixture.LAYOUT.getShardGroup(member),
                 fixture.beginMessage(new AllocationEncoder())
-                        .resource(ResourceIds.getFunds(1))
-                        .amount(1000)
-                        .allowance(1000)
+                        .resource(ResourceIds.getFunds(member))
+                        .amount(amount)
+                        .allowance(allowance)
                         .epoch(0)
                         .trimTarget(0)
                         .requestNumber(0)
