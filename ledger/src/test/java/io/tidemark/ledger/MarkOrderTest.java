@@ -10,6 +10,7 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Operators' marks apply in the order of their commands, whichever engine is delayed. */
@@ -81,7 +82,11 @@ class MarkOrderTest {
     void markAtAnEngineThatReachesTheOwnerAfterTheSettlementIsDropped() {
         market.cluster.cutChannel(market.cluster.layout.getEngineGroup(1), market.cluster.layout.getEngineGroup(0));
         market.exchange.setMark("BACK", "90");
-        market.completeCommand(Command.Settle.createAtMarks());
+        // A settlement at the marks would wait for a poll of BACK.
+        market.completeCommand(new Command.Settle(Stream.of("FRONT", "NEXT", "BACK")
+                .map(contract ->
+                        new Command.ContractPrices(contract, 100 * Prices.ONE, 80 * Prices.ONE, 120 * Prices.ONE))
+                .toList()));
 
         market.healChannels();
 
