@@ -44,7 +44,7 @@ The rule withholds more. From `UnconfirmedGainsTest`, after a fall from 100 to 9
 - **A hold that missed wider limits.** Holds were refreshed only while an engine was stale, and not when only a contract's polls were. A test of a partition between two engines shows it.
 - **A settlement at stale marks (B651).** Shard 0 could reach every engine while the lead's engine could not reach the owner, and settled at the old mark.
   The probe now also waits for polls of each contract without a price, and the command is rejected after 3 s.
-- **An overstated promise (B657).** Collusive fills add no profit, but the requirement counts at the marks. Partners who move a short's mark from 100 to 80 free a fifth of its margin. The manual says so now; the rule is unchanged.
+- **An overstated promise (B657).** Collusive fills add no profit, but the requirement counts at the marks. Partners who move a short's mark from 100 to 80 free a fifth of its margin. See below.
 - **Channels that are never empty.** Polls and delayed acknowledgements both have a period of 100 ms, so a polling engine had an empty backlog in under 1% of 2,600 samples.
   `RandomFaultTest` timed out waiting for that, and the end of a replay and `cluster start` used the same signal. A shorter delay of acknowledgements would only have made an empty backlog more likely.
   A node's status now has the age of its oldest unacknowledged message, so a caller waits exactly for what was sent before it began.
@@ -56,6 +56,16 @@ In a product with both sides it counts as a rise, because it offsets that much l
 adds the margin rate to the hold of every plain long.
 
 Only contracts whose own fills or prices are stale are held. Before, one silent engine held its products on all engines.
+
+## The margin (B657)
+
+A withdrawal now also leaves the rise of the margin at the adverse end of each contract's range. That is the hold's formula with the range instead of the limits, so both use `AdverseMargins`.
+It reads only positions and ranges, so a fill costs nothing more and the snapshot is the same.
+
+- Counting the rise as a further loss would let a confirmed gain absorb it, because a net gain does not count anyway. It is subtracted after that cap.
+- The highest margin of the range for every lot breaks the manual's example: long 4 at a mark of 90 would give 200 instead of 240.
+  So a long with a confirmed, unsettled gain can still withdraw the margin that a false low mark frees. That gain covers it at the true price.
+- Hedges pay for the simple bound: four cases of `UnconfirmedGainsTest` withhold 10 to 30 more, although both legs fell together.
 
 ## Cost
 

@@ -77,10 +77,14 @@ final class Deficits {
         return Arrays.stream(reports).allMatch(report -> report.tradingDay() == settlement.getTradingDay());
     }
 
-    /** Returns the equity that counts toward a withdrawal: without unconfirmed gains and held settlement gains. */
+    /** Returns the equity that counts toward a withdrawal: without unconfirmed gains, the margin that unconfirmed marks free, and held settlement gains. */
     long computeWithdrawableEquity(LedgerMember member) {
         long heldGains = areReportsComplete() ? Math.min(member.settlementGains, sumReports()) : member.settlementGains;
-        return Math.max(0, member.getTargetEquityAfter(members.computeUnconfirmedProfit(member)) - heldGains);
+        return Math.max(
+                0,
+                member.getTargetEquityAfter(members.computeUnconfirmedProfit(member))
+                        - members.computeUnconfirmedMargin(member)
+                        - heldGains);
     }
 
     /** Names the members with negative cash. Returns an empty string if there are none. */

@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ReferenceData;
+import io.tidemark.margin.prices.ContractPrices;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.PositionTotalEncoder;
@@ -183,6 +184,19 @@ final class Members {
     long computeUnconfirmedProfit(LedgerMember member) {
         return member.unconfirmedFills.computeUnconfirmedProfit(
                 member, memberPositions, marks, shard.getReferenceData());
+    }
+
+    /** Returns how far the member's requirement can rise at the adverse ends of its contracts' ranges, in cents. */
+    long computeUnconfirmedMargin(LedgerMember member) {
+        var margins = new AdverseMargins(shard.getReferenceData(), member, memberPositions);
+        for (int entry = 0; entry < memberPositions.getEntryCount(member.index); entry++) {
+            ContractPrices prices = marks.priceSets.getPrices(memberPositions.getEntryContract(member.index, entry));
+            long offsetLots = Math.min(
+                    memberPositions.getEntryLongLots(member.index, entry),
+                    memberPositions.getEntryShortLots(member.index, entry));
+            margins.addPosition(entry, offsetLots, prices.low, prices.high);
+        }
+        return margins.getRise();
     }
 
     /** Returns false if the member's margin is the same at {@code target}. Confirmed lots may be in contracts that it no longer holds. */

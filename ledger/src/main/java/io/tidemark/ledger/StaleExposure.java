@@ -60,16 +60,7 @@ final class StaleExposure {
      * its {@link LedgerMember#exposedCredit} may have opened. {@code positions} has its sums over all accounts.
      */
     long computeLoss(LedgerMember member, PositionStore positions, Marks marks) {
-        BitSet longProducts = new BitSet();
-        BitSet shortProducts = new BitSet();
-        for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
-            int product = referenceData
-                    .getContract(positions.getEntryContract(member.index, entry))
-                    .product();
-            longProducts.set(product, longProducts.get(product) || positions.getEntryLongLots(member.index, entry) > 0);
-            shortProducts.set(
-                    product, shortProducts.get(product) || positions.getEntryShortLots(member.index, entry) > 0);
-        }
+        var margins = new AdverseMargins(referenceData, member, positions);
         var gain = new WideSum();
         for (int entry = 0; entry < positions.getEntryCount(member.index); entry++) {
             int index = positions.getEntryContract(member.index, entry);
@@ -79,31 +70,21 @@ final class StaleExposure {
                 long shortLots = positions.getEntryShortLots(member.index, entry);
                 // A stale engine may have closed either side of an offsetting pair.
                 long offsetLots = staleEngines.get(contract.engine()) ? 0 : Math.min(longLots, shortLots);
-                boolean isHedged = longProducts.get(contract.product()) && shortProducts.get(contract.product());
                 long mark = member.valuation.getMark(index);
                 long lowerBound = Math.min(mark, marks.getLowerBound(index));
                 long upperBound = Math.max(mark, marks.getUpperBound(index));
-                gain.addProduct(offsetLots - longLots, computeLotLoss(index, mark, lowerBound, isHedged));
-                gain.addProduct(offsetLots - shortLots, computeLotLoss(index, mark, upperBound, isHedged));
-                // Offsetting lots lose nothing, but in two accounts each needs its margin.
-                long maxLotMargin = Math.max(
-                        referenceData.computeLotMargin(index, lowerBound),
-                        referenceData.computeLotMargin(index, upperBound));
-                gain.addProduct(
-                        -2 * offsetLots,
-                        (maxLotMargin - referenceData.computeLotMargin(index, mark)) * MarginMath.VALUE_UNITS_PER_CENT);
+                gain.addProduct(offsetLots - longLots, computeLotLoss(index, mark, lowerBound));
+                gain.addProduct(offsetLots - shortLots, computeLotLoss(index, mark, upperBound));
+                margins.addPosition(entry, offsetLots, lowerBound, upperBound);
             }
         }
         return WideSum.clampResult((long) Math.ceil(member.exposedCredit * maxLossRatio))
+                + margins.getRise()
                 - gain.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
     }
 
-    /** Returns what a lot loses and needs as further margin at {@code adversePrice}. A hedge's lower margin offsets that much less of the other leg. */
-    private long computeLotLoss(int contract, long mark, long adversePrice, boolean isHedged) {
-        long marginChange =
-                referenceData.computeLotMargin(contract, adversePrice) - referenceData.computeLotMargin(contract, mark);
-        return Math.abs(referenceData.computeLotValue(contract, adversePrice)
-                        - referenceData.computeLotValue(contract, mark))
-                + (isHedged ? Math.abs(marginChange) : Math.max(0, marginChange)) * MarginMath.VALUE_UNITS_PER_CENT;
+    private long computeLotLoss(int contract, long mark, long adversePrice) {
+        return Math.abs(
+                referenceData.computeLotValue(contract, adversePrice) - referenceData.computeLotValue(contract, mark));
     }
 }

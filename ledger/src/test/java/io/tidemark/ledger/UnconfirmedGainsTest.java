@@ -235,7 +235,8 @@ class UnconfirmedGainsTest {
 
         reverseFallInOneBacklog();
 
-        assertWithheld("200");
+        // Each net long lot also offsets 10 less of the short lots' margin at 90.
+        assertWithheld("210");
     }
 
     @Test
@@ -262,7 +263,8 @@ class UnconfirmedGainsTest {
 
         reverseFallInOneBacklog();
 
-        assertWithheld("400");
+        // Each net long lot also offsets 10 less of the short lots' margin at 90.
+        assertWithheld("430");
     }
 
     @Test
@@ -275,7 +277,8 @@ class UnconfirmedGainsTest {
 
         market.healChannels();
 
-        assertWithheld("200");
+        // Each net long lot also offsets 10 less of the short lots' margin at 90.
+        assertWithheld("220");
     }
 
     @Test
@@ -292,7 +295,8 @@ class UnconfirmedGainsTest {
         market.healChannels();
 
         // The lead is idle, so one long lot of each month counts at 90.
-        assertWithheld("300");
+        // Each net long lot also offsets 10 less of the short lots' margin at 90.
+        assertWithheld("310");
     }
 
     @Test

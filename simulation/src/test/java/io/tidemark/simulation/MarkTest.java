@@ -59,8 +59,8 @@ class MarkTest extends ScriptedTest {
 
         assertMarks("93", "93");
         assertThat(exchange.getAvailableFunds(MEMBER)).isEqualTo(Money.parse("1000"));
-        // A withdrawal values the long leg at 93 and the short leg at 100.
-        assertWithdrawable("720");
+        // A withdrawal values the long leg at 93 and the short leg at 100, where its margin is 28 higher.
+        assertWithdrawable("692");
     }
 
     @Test

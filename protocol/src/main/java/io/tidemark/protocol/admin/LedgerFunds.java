@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * A member's figures as its shard knows them: {@code recordedEquity = pool + collected + sum(loans.outstanding)}.
  *
- * @param withdrawableEquity the equity that counts toward a withdrawal: without pending losses, and unconfirmed or held gains
+ * @param withdrawableEquity the equity that counts toward a withdrawal: without pending losses, unconfirmed or held gains, and the margin that unconfirmed marks free
  * @param blocked the part of {@code pool} that counts as frozen for live closes, or for margin terms that a gateway lacks
  * @param loans the holders that have a nonzero amount outstanding
  */

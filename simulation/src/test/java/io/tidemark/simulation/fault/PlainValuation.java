@@ -126,6 +126,35 @@ final class PlainValuation {
                 .sum());
     }
 
+    /** Returns, in cents, the rise of the member's margin with long lots at the low, short lots at the high, and offsetting lots at the worse of both. */
+    long computeUnconfirmedMargin(int member, PositionStore positions) {
+        long rise = 0;
+        for (int contract = 0; contract < data.getContractCount(); contract++) {
+            int product = data.getContract(contract).product();
+            boolean isHedged = Stream.of(true, false)
+                    .allMatch(isLong -> IntStream.range(0, data.getContractCount())
+                            .anyMatch(other -> data.getContract(other).product() == product
+                                    && sumLots(positions, member, other, isLong) > 0));
+            ContractPrices prices = table.getPrices(contract);
+            long changeAtLow = data.computeLotMargin(contract, prices.low) - calculator.getLotMargin(contract);
+            long changeAtHigh = data.computeLotMargin(contract, prices.high) - calculator.getLotMargin(contract);
+            long lots = netLots[member][contract];
+            long change = lots > 0 ? changeAtLow : changeAtHigh;
+            long grossLots = sumLots(positions, member, contract, /* isLong= */ true)
+                    + sumLots(positions, member, contract, /* isLong= */ false);
+            rise += Math.abs(lots) * (isHedged ? Math.abs(change) : Math.max(0, change))
+                    + (grossLots - Math.abs(lots)) * Math.max(changeAtLow, changeAtHigh);
+        }
+        return rise;
+    }
+
+    private long sumLots(PositionStore positions, int member, int contract, boolean isLong) {
+        return IntStream.range(0, data.getAccountCount())
+                .filter(account -> data.getAccountMember(account) == member)
+                .mapToLong(account -> positions.getLots(account, contract, isLong))
+                .sum();
+    }
+
     /** The worst profit is that at the lowest price without the sales, or at the highest price without the purchases. */
     private long computeUnconfirmedGain(int member, int contract) {
         List<AuditedEvent> fills = unconfirmedFills.stream()

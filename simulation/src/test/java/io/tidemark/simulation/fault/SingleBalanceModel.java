@@ -129,7 +129,8 @@ final class SingleBalanceModel {
     private long computeUnconfirmedFunds(int member) {
         long markedEquity = computeMarkedEquity(member);
         return Math.min(cash[member], markedEquity)
-                - Math.min(cash[member], markedEquity - valuation.computeUnconfirmedGain(member));
+                - Math.min(cash[member], markedEquity - valuation.computeUnconfirmedGain(member))
+                + valuation.computeUnconfirmedMargin(member, positions);
     }
 
     private void applyEvent(AuditedEvent event) {
