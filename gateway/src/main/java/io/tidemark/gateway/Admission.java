@@ -233,6 +233,11 @@ final class Admission {
             return Reason.NONE;
         }
         long releasedMargin = contracts.getPortfolio().getLotMargin(request.contract);
+        boolean canRest = request.price != Messages.NO_PRICE && !request.isImmediateOrCancel;
+        Reason epochOutcome = canRest ? checkLoss(request, account, request.contract, uncoveredLoss) : Reason.NONE;
+        if (epochOutcome != Reason.NONE) {
+            return epochOutcome;
+        }
         long unfrozenLotMargin = Math.min(0, uncoveredLoss);
         long lotMargin = request.price == Messages.NO_PRICE ? unfrozenLotMargin : uncoveredLoss;
 
@@ -255,6 +260,11 @@ final class Admission {
             lifecycle.startOrder(request, account, price, lotMargin, lots, Reason.NONE);
         }
         return outcome;
+    }
+
+    private Reason checkLoss(Request request, AccountState account, int contract, long uncoveredLoss) {
+        boolean reliesOnMargin = uncoveredLoss > -contracts.getPortfolio().getLotMargin(contract);
+        return reliesOnMargin ? credit.checkEpochAtShard(request, account) : Reason.NONE;
     }
 
     /** Sets the request's freeze price and secured loss, and returns the cents that each lot freezes. */
@@ -443,6 +453,12 @@ final class Admission {
         long latestLotMargin = exposure.getLatestLotMargin();
         boolean isReducing = !exposure.exceedsLatestQuantity(request.quantity)
                 && !exposure.isMoreAggressive(order.isBuy, request.price);
+        Reason epochOutcome = isReducing || funding.isExempt(account)
+                ? Reason.NONE
+                : checkLoss(request, account, order.contract, uncoveredLoss);
+        if (epochOutcome != Reason.NONE) {
+            return epochOutcome;
+        }
         long lotMargin = funding.isExempt(account) ? Math.min(0, uncoveredLoss) : uncoveredLoss;
         if (latestLotMargin >= 0) {
             lotMargin = Math.max(0, lotMargin);

@@ -107,6 +107,14 @@ final class CreditCheck {
                 : Reason.CREDIT_UNAVAILABLE;
     }
 
+    /**
+     * Like {@link #checkEpoch}, for a resting close that leaves a loss to its margin. A shard that counts the gateway as lost would free
+     * that margin at a lower rate.
+     */
+    Reason checkEpochAtShard(Request request, AccountState account) {
+        return leases.knowsEpoch(account.member.shard) ? Reason.NONE : waitForLeases(request, account);
+    }
+
     /** Returns whether a request that failed with {@code outcome} may also exceed a limit, whose reason takes precedence. */
     boolean needsLimitVerdict(Reason outcome, AccountState account, Contract contract, boolean isLong, int lots) {
         return isFundsDenial(outcome)

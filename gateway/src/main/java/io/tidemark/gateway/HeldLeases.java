@@ -31,6 +31,9 @@ final class HeldLeases {
     /** How often a claim that has timed out looks for the response of its shard. */
     private static final long POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
+    /** The request time of the latest grant from a fence until the first grant of the new epoch. */
+    private static final long NO_GRANT_NS = -1;
+
     /** A request, a trim and a sweep take one round trip each. The fourth allows for the slowest holder. */
     private static final int ROUND_TRIPS_PER_DECISION = 4;
 
@@ -105,6 +108,11 @@ final class HeldLeases {
         return nowNs < expiryNs[shard];
     }
 
+    /** Returns false if {@code shard} may count this gateway as lost, because it has granted no lease since the latest fence. */
+    boolean knowsEpoch(int shard) {
+        return grantRequestNs[shard] != NO_GRANT_NS;
+    }
+
     /** Returns when the latest grant of {@code shard} was requested. */
     long getGrantRequestNs(int shard) {
         return grantRequestNs[shard];
@@ -136,6 +144,7 @@ final class HeldLeases {
 
     void startEpoch() {
         isEpochConfirmed = false;
+        Arrays.fill(grantRequestNs, NO_GRANT_NS);
         dropAll();
     }
 
@@ -164,8 +173,10 @@ final class HeldLeases {
 
     /** The lease counts from the request, so a delayed grant never extends it. */
     void onGrant(int shard, long requestTimeNs) {
-        grantRequestNs[shard] = requestTimeNs;
-        grantArrivalNs[shard] = nowNs;
+        if (requestTimeNs > dropTimeNs || knowsEpoch(shard)) {
+            grantRequestNs[shard] = requestTimeNs;
+            grantArrivalNs[shard] = nowNs;
+        }
         if (requestTimeNs > dropTimeNs) {
             expiryNs[shard] = requestTimeNs + LeaseTerms.DURATION_NS;
             isEpochConfirmed |= shard == LedgerRequest.AUTHORITY_SHARD;

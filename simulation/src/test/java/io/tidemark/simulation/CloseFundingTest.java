@@ -331,6 +331,22 @@ class CloseFundingTest {
         }
 
         @Test
+        void neitherAWithdrawalNorALaterCloseUsesTheMarginOfAnUnconfirmedHedge() {
+            completeHedgeUnseenByGateway();
+            assertResponse(createBuy(1, 99, "100"), Reason.CREDIT_UNAVAILABLE);
+            Call withdrawal = exchange.sendRequest(createWithdrawal("9999"));
+            runForMs(1_000);
+
+            assertThat(exchange.executeRequest(createClose(X1, Side.SELL, 50, "101")))
+                    .isIn(Reason.INSUFFICIENT_FUNDS, Reason.CREDIT_UNAVAILABLE);
+            assertThat(exchange.getLedgerFunds(MEMBER).cash()).isEqualTo(10_000_00);
+            healFaults();
+
+            assertThat(withdrawal.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
+            assertWithdrawable("10000");
+        }
+
+        @Test
         void securedLossOfAFillThatTheGatewayLacksCausesNoShortfall() {
             var order = createOrder(0, X2, Side.BUY, Effect.OPEN, 10, "100");
             assertSucceeds(order, createClose(X1, Side.SELL, 10, "50"));

@@ -18,12 +18,13 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A change of a close reserve has not reached the member's shard, which is shard 1. All marks stay at 100, where a lot's margin is $100.
- * Each test also runs without the fault that delays the change.
+ * Each parameterized test also runs without the fault that delays the change.
  */
 class ReserveInTransitTest {
     private static final int HEDGED_MEMBER = 1;
@@ -128,6 +129,23 @@ class ReserveInTransitTest {
             fillOrder(close, 100, "90");
 
             assertNoMarginCall();
+        }
+
+        /** B676. Shard 1 has fenced the gateway, and only shard 0 knows its next epoch. */
+        @Test
+        void closeLeavesNoLossToItsMarginUntilTheShardKnowsTheEpoch() {
+            exchange.enableSnapshotChecks();
+            blockLinkToShard();
+            runForMs(20_000);
+
+            assertResponse(createOrder(0, X1, Side.SELL, Effect.CLOSE, 100, "90"), Reason.CREDIT_UNAVAILABLE);
+            var close = createOrder(0, X1, Side.SELL, Effect.CLOSE, 100, "100");
+            assertResponse(close, Reason.NONE);
+            assertResponse(createReplace(close, 100, "90"), Reason.CREDIT_UNAVAILABLE);
+            healFaults();
+            runForMs(3_000);
+
+            assertResponse(createReplace(close, 100, "90"), Reason.NONE);
         }
     }
 

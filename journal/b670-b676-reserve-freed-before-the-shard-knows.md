@@ -1,4 +1,4 @@
-# B670 to B675: a reserve was freed before the shard had its replacement
+# B670 to B676: a reserve was freed before the shard had its replacement
 
 Four wrong accepts at constant marks, found by reading the rule for closes. `ReserveInTransitTest` shows each, and passes without its fault.
 
@@ -14,6 +14,9 @@ B674 is of the same kind. Release 0.4.0 kept the loss that a lower rate leaves u
 
 B675 is the rest of B671. The same difference also freed 4,000 that a partly filled close still needed, or raised the withheld credit into a
 false shortfall. A random run showed both, once it also required that the worst requirement plus all idle and grantable funds fit the equity.
+
+B676 is the rest of B670. A gateway that only shard 0 reaches takes orders in a new epoch, while the member's shard counts it as lost:
+5,000 on 10,000 after a lower rate. A resting close that leaves a loss to its margin now needs one lease of that shard in the epoch.
 
 ## Rules
 
