@@ -24,3 +24,7 @@ a cut link (as in B500), and a new bug. None showed B502.
 
 **B620.** With the shard paused for longer than the lease, a mark took the member beyond its funds, and closes that raised the requirement by hundreds of lots still passed from the gateway's slice. A close now
 takes no funds without a lease once a mark has changed.
+
+**B621.** One of 1,000 seeds failed on the new rules, at constant marks: a requirement of 280,638 on an equity of 254,894. After a fill, an account's new bound can exceed its reserve, which is harmless because the earlier bound still holds.
+A further close then passed without funds if it needed nothing by itself and did not raise that loose bound. But it undid a spread that the account's other orders could form. That exemption now applies only
+to a deficit that is being funded or that the shard holds.

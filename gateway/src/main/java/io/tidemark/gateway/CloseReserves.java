@@ -140,7 +140,10 @@ final class CloseReserves {
         if (account.unfundedReserve > 0 && allowsDeficit(account)) {
             return Math.max(0, need - account.getReserve() - account.unfundedReserve + account.carriedDeficit);
         }
-        return addedNeed == 0 && further.replaced == null && needs.computeOwnNeed(account, further) == 0
+        // A deficit that is not due is the slack of a bound, within which this order could raise the true need
+        // unnoticed.
+        boolean hasSlack = account.unfundedReserve > account.carriedDeficit && !account.isDeficitDue;
+        return addedNeed == 0 && !hasSlack && further.replaced == null && needs.computeOwnNeed(account, further) == 0
                 ? 0
                 : Math.max(0, need - account.getUsableReserve());
     }
