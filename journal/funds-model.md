@@ -28,3 +28,11 @@ takes no funds without a lease once a mark has changed.
 **B621.** One of 1,000 seeds failed on the new rules, at constant marks: a requirement of 280,638 on an equity of 254,894. After a fill, an account's new bound can exceed its reserve, which is harmless because the earlier bound still holds.
 A further close then passed without funds if it needed nothing by itself and did not raise that loose bound. But it undid a spread that the account's other orders could form. That exemption now applies only
 to a deficit that is being funded or that the shard holds.
+
+After that fix, 3 of 4,000 seeds of this run failed:
+
+| Seed | Cause | State |
+|---|---|---|
+| 7000677 | The audit took a step for a wrong accept, because an earlier reserve funded a part of it. The unfunded 816.50 were within a step of 1,160 | The audit now compares the unfunded part |
+| 7003430 | **B622.** A cut-off shard's hold limits new credit, but recalls no reserve. A new close fitted the reserve of an order from before the move | Open. No fix was tried |
+| 7000860 | **B623.** An operator marked a contract 22% down, beyond its limit of 10%, while its owner was cut off from the shard | Open. No fix was tried; such a mark would have to wait until the shards have its bounds |

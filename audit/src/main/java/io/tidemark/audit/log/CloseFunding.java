@@ -108,7 +108,8 @@ final class CloseFunding {
         long need = credit == 0 ? 0 : computeNeed(acceptance, credit, retainedLotMargin);
         boolean mayBeStep = addedReserve == 0
                 && retainedLotMargin == portfolio.getLotMargin(acceptance.contract())
-                && (acceptance.quantity() <= MAX_STEP_LOTS || need <= MAX_STEP_LOTS * maxLotMargin);
+                && (acceptance.quantity() <= MAX_STEP_LOTS
+                        || need - gateway.getCloseReserve(account) <= MAX_STEP_LOTS * maxLotMargin);
         return gateway.getCloseReserve(account) >= need || mayBeStep
                 ? null
                 : "has a close reserve of %s, but its fills can take %s"

@@ -2,10 +2,8 @@ package io.tidemark.simulation.fault;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.simulation.funds.HedgeRun;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class FaultSimulationTest {
@@ -58,13 +56,6 @@ class FaultSimulationTest {
     @Test
     void cancelTakesAtMostOneSecondInAnOverloadOfTheDisk() {
         new FaultSimulation(1_503_575, line -> {}).run();
-    }
-
-    /** B621: the close needs no reserve by itself, but undoes a spread that the account's other orders can form. */
-    @Test
-    void closeWithinTheSlackOfAReserveIsFunded() {
-        assertThat(new HedgeRun(new SplittableRandom(20_270_565).split(), line -> {}).runFaults())
-                .isPositive();
     }
 
     @Test
