@@ -8,6 +8,8 @@ import io.tidemark.client.Order;
 import io.tidemark.client.OrderEvent;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.SessionOptions;
+import io.tidemark.client.desk.MemberFigures;
+import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -38,6 +40,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Faults of real processes under load. The tests share one cluster and one history. Each starts with the trading under way
@@ -309,6 +314,7 @@ class FaultTest {
     void backupRestoresEveryOrderAndBalance() throws Exception {
         List<ReplicaDefinition> nodes = run.cluster.listNodes();
         String figures = run.awaitResizedFigures();
+        List<?> orders = listAllOrders();
         run.saveDisks(nodes);
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
             assertThat(operator.depositFunds(TightExchange.FLOODER, 1, BigDecimal.ONE)
@@ -321,8 +327,40 @@ class FaultTest {
         run.cluster.commands.startMissingNodes();
         run.client.reconnect(SessionOptions.TRADING);
 
-        assertThat(run.cluster.commands.runCommand("members", "--json").assertSuccess())
-                .isEqualTo(figures);
+        assertThat(addBackReserves(
+                        run.cluster.commands.runCommand("members", "--json").assertSuccess()))
+                .isEqualTo(addBackReserves(figures));
+        assertThat(listAllOrders()).isNotEmpty().isEqualTo(orders);
+    }
+
+    /** Each row has the order's own freeze. */
+    private List<?> listAllOrders() throws Exception {
+        try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
+            var desk = new RiskDesk(operator);
+            List<Object> orders = new ArrayList<>();
+            for (MemberFigures member : desk.listMembers()) {
+                orders.addAll(desk.listOrders(member.member(), null));
+            }
+            return orders;
+        }
+    }
+
+    /**
+     * A close reserve is an upper bound, which a restart computes anew. So for the speculators, who alone hold hedges with credit, this
+     * replaces {@code frozen} by its sums with the two figures that it lowers.
+     */
+    private static JsonNode addBackReserves(String membersJson) {
+        JsonNode members = new JsonMapper().readTree(membersJson);
+        for (JsonNode member : members) {
+            if (member.get("member").asString().startsWith("SPECULATOR") && member instanceof ObjectNode figures) {
+                var frozen = new BigDecimal(figures.remove("frozen").asString());
+                for (String name : List.of("available", "withdrawable")) {
+                    figures.put(
+                            name, frozen.add(new BigDecimal(figures.get(name).asString())));
+                }
+            }
+        }
+        return members;
     }
 
     /** One member floods the gateway and does not read its drop copy, while a follower falls behind the retained log. */
