@@ -10,6 +10,7 @@ import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.protocol.admin.GatewayQuery.OpenOrder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -57,6 +58,8 @@ class FaultTest {
 
     /** An order takes at least 14 bytes of log, so this many push every earlier entry out of the retention budget. */
     private static final int FLOOD_ORDER_COUNT = FaultyCluster.LOG_RETENTION_KIB * 1_024 / 14;
+
+    private static final BigDecimal MIN_FLOATING_LOT_MARGIN = BigDecimal.valueOf(50);
 
     /** {@code ON_SUCCESS} would delete a static directory after a failure in {@link #checkPromises}. */
     @TempDir(cleanup = CleanupMode.NEVER)
@@ -314,7 +317,7 @@ class FaultTest {
     void backupRestoresEveryOrderAndBalance() throws Exception {
         List<ReplicaDefinition> nodes = run.cluster.listNodes();
         String figures = run.awaitResizedFigures();
-        List<?> orders = listAllOrders();
+        List<OpenOrder> orders = listAllOrders();
         run.saveDisks(nodes);
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
             assertThat(operator.depositFunds(TightExchange.FLOODER, 1, BigDecimal.ONE)
@@ -327,17 +330,23 @@ class FaultTest {
         run.cluster.commands.startMissingNodes();
         run.client.reconnect(SessionOptions.TRADING);
 
-        assertThat(addBackReserves(
-                        run.cluster.commands.runCommand("members", "--json").assertSuccess()))
-                .isEqualTo(addBackReserves(figures));
+        JsonNode restored = new JsonMapper()
+                .readTree(run.cluster.commands.runCommand("members", "--json").assertSuccess());
+        JsonNode expected = new JsonMapper().readTree(figures);
+        for (int member = 0; member < expected.size(); member++) {
+            if (expected.get(member).get("member").asString().startsWith("SPECULATOR")) {
+                removeReserveFigures((ObjectNode) expected.get(member), (ObjectNode) restored.get(member));
+            }
+        }
+        assertThat(restored).isEqualTo(expected);
         assertThat(listAllOrders()).isNotEmpty().isEqualTo(orders);
     }
 
     /** Each row has the order's own freeze. */
-    private List<?> listAllOrders() throws Exception {
+    private List<OpenOrder> listAllOrders() throws Exception {
         try (var operator = OperatorClient.connect(run.cluster.commands.createOperatorConfig())) {
             var desk = new RiskDesk(operator);
-            List<Object> orders = new ArrayList<>();
+            List<OpenOrder> orders = new ArrayList<>();
             for (MemberFigures member : desk.listMembers()) {
                 orders.addAll(desk.listOrders(member.member(), null));
             }
@@ -346,21 +355,20 @@ class FaultTest {
     }
 
     /**
-     * A close reserve is an upper bound, which a restart computes anew. So for the speculators, who alone hold hedges with credit, this
-     * replaces {@code frozen} by its sums with the two figures that it lowers.
+     * A close reserve is an upper bound, which stale marks or a fence can make a gateway compute again. Only the speculators hold hedges
+     * with credit. Their {@code frozen} may differ by less than a lot margin, and the figures that it lowers accordingly.
      */
-    private static JsonNode addBackReserves(String membersJson) {
-        JsonNode members = new JsonMapper().readTree(membersJson);
-        for (JsonNode member : members) {
-            if (member.get("member").asString().startsWith("SPECULATOR") && member instanceof ObjectNode figures) {
-                var frozen = new BigDecimal(figures.remove("frozen").asString());
-                for (String name : List.of("available", "withdrawable")) {
-                    figures.put(
-                            name, frozen.add(new BigDecimal(figures.get(name).asString())));
-                }
-            }
-        }
-        return members;
+    private static void removeReserveFigures(ObjectNode expected, ObjectNode restored) {
+        BigDecimal release = removeDifference(expected, restored, "frozen").negate();
+        assertThat(release.abs()).isLessThan(MIN_FLOATING_LOT_MARGIN);
+        assertThat(removeDifference(expected, restored, "available")).isEqualByComparingTo(release);
+        assertThat(removeDifference(expected, restored, "withdrawable"))
+                .isBetween(release.min(BigDecimal.ZERO), release.max(BigDecimal.ZERO));
+    }
+
+    private static BigDecimal removeDifference(ObjectNode expected, ObjectNode restored, String field) {
+        return new BigDecimal(restored.remove(field).asString())
+                .subtract(new BigDecimal(expected.remove(field).asString()));
     }
 
     /** One member floods the gateway and does not read its drop copy, while a follower falls behind the retained log. */
