@@ -10,23 +10,27 @@
 
   <modules>
     <module>protocol</module>
+    <module>reference</module>
     <module>margin</module>
+    <module>marks</module>
+    <module>control</module>
     <module>escrow</module>
     <module>replication</module>
+    <module>fix</module>
     <module>gateway</module>
     <module>engine</module>
     <module>ledger</module>
     <module>upgrade</module>
     <module>client</module>
     <module>server</module>
-    <module>workload</module>
+    <module>testing/workload</module>
     <module>audit</module>
-    <module>simulation</module>
-    <module>model</module>
-    <module>verifier</module>
+    <module>testing/simulation</module>
+    <module>testing/model</module>
+    <module>testing/verifier</module>
     <module>cli</module>
     <module>benchmarks</module>
-    <module>system-tests</module>
+    <module>testing/system-tests</module>
   </modules>
 
   <properties>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-margin</artifactId>
+      <artifactId>tidemark-marks</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

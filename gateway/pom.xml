@@ -12,18 +12,18 @@
 
   <dependencies>
     <dependency>
-      <groupId>com.paritytrading.philadelphia</groupId>
-      <artifactId>philadelphia-core</artifactId>
-      <version>2.0.0</version>
-    </dependency>
-    <dependency>
-      <groupId>com.paritytrading.philadelphia</groupId>
-      <artifactId>philadelphia-fix44</artifactId>
-      <version>2.0.0</version>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-margin</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-margin</artifactId>
+      <artifactId>tidemark-marks</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-fix</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

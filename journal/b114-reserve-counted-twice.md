@@ -4,7 +4,7 @@
 
 **Symptom.** Funded orders were cancelled as `shortfall` while the gateway lacked the fill of a close.
 
-**Cause.** `Shortfall` added the shard's requirement, which had the fill, to the loan, which still had the reserve. The secured loss of a fill had the same mistake: it had lowered the equity, and was still in the loan.
+**Cause.** `MarginDeficit` added the shard's requirement, which had the fill, to the loan, which still had the reserve. The secured loss of a fill had the same mistake: it had lowered the equity, and was still in the loan.
 
 **Fix.** Before it cancels, the shard subtracts both: the reserve by `GatewayPositions.computeOverlap`, and the loss by `Pool.getUnreleasedFreeze`.
 The engine reports what each fill has not collected of its freeze. The shard and the gateway each sum that by member and epoch, and every return of funds carries the gateway's sum.

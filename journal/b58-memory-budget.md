@@ -42,7 +42,7 @@ The minimum is again that of 0.3.0, and those three get what exceeds it:
 | If it does not fit | Then |
 |---|---|
 | 32 MiB for connections | They take it from the 128 MiB of the process. A whole small node has 51 MiB of live objects |
-| One copy for 8 gateways | There are fewer, partly in the young generation. Without any, `GapOnlyArchive` responds to a resume behind the ring with a gap and the current state |
+| One copy for 8 gateways | There are fewer, partly in the young generation. Without any, `GapOnlyEventStore` responds to a resume behind the ring with a gap and the current state |
 | The index of a raised retention | The node lowers its retention |
 
 **Tests.** `MemoryBudgetTest.heapThatThePreviousReleaseAcceptedStartsWithTheCopiesThatFit`, `heapThatThePreviousReleaseRefusedIsRefused` and `EventDeliveryTest.nodeWithoutHeapForAReplayerSendsTheCurrentStateAsAGap`.

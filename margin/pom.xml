@@ -8,18 +8,13 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>tidemark-margin</artifactId>
-  <description>Reference data, money and the margin formulas</description>
+  <description>The margin formulas</description>
 
   <dependencies>
     <dependency>
       <groupId>io.tidemark</groupId>
-      <artifactId>tidemark-protocol</artifactId>
+      <artifactId>tidemark-reference</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>de.siegmar</groupId>
-      <artifactId>fastcsv</artifactId>
-      <version>4.3.0</version>
     </dependency>
   </dependencies>
 </project>

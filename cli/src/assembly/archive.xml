@@ -19,7 +19,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>${project.basedir}/../verifier/target/tidemark.jar</source>
+      <source>${project.basedir}/../testing/verifier/target/tidemark.jar</source>
       <destName>tidemark-verifier.jar</destName>
     </file>
     <file>
@@ -28,7 +28,7 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>${project.basedir}/../model/target/tidemark.jar</source>
+      <source>${project.basedir}/../testing/model/target/tidemark.jar</source>
       <destName>tidemark-model.jar</destName>
     </file>
   </files>

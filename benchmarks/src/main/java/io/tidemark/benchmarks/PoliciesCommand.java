@@ -2,14 +2,14 @@ package io.tidemark.benchmarks;
 
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.cli.WorkloadArguments;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.simulation.policy.CommitTimes;
 import io.tidemark.simulation.policy.Failover;
 import io.tidemark.simulation.policy.HindsightSplit;
 import io.tidemark.simulation.policy.PolicyTrial;
-import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.generate.WorkloadGenerator;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.generate.scenario.Workload;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;

@@ -6,6 +6,8 @@ import io.tidemark.audit.history.RejectCounts;
 import io.tidemark.audit.log.CheckedInterval;
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
+import io.tidemark.cli.cluster.ClusterAccess;
+import io.tidemark.cli.io.CommandFailedException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package io.tidemark.cli;
 
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.workload.generate.Workload;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.scenario.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;

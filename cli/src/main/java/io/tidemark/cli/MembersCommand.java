@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
-import io.tidemark.cli.desk.Table;
+import io.tidemark.cli.cluster.ClusterAccess;
+import io.tidemark.cli.io.Table;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.client.desk.RiskDesk;

@@ -1,7 +1,8 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.io.OutputFiles;
 import io.tidemark.workload.history.HistoryMerge;
-import io.tidemark.workload.replay.ReplayReport;
+import io.tidemark.workload.replay.report.ReplayReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,15 +1,18 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.cluster.ClusterAccess;
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.io.CommandFailedException;
+import io.tidemark.cli.io.OutputFiles;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.workload.replay.ClusterReplay;
-import io.tidemark.workload.replay.LatencyDistribution;
-import io.tidemark.workload.replay.LatencyKind;
 import io.tidemark.workload.replay.Replay;
-import io.tidemark.workload.replay.ReplayOptions;
-import io.tidemark.workload.replay.ReplayReport;
-import io.tidemark.workload.replay.ReplayReport.Count;
+import io.tidemark.workload.replay.driver.ReplayOptions;
+import io.tidemark.workload.replay.report.LatencyDistribution;
+import io.tidemark.workload.replay.report.LatencyKind;
+import io.tidemark.workload.replay.report.ReplayReport;
+import io.tidemark.workload.replay.report.ReplayReport.Count;
 import io.tidemark.workload.tape.Tape;
 import io.tidemark.workload.tape.TapeReader;
 import java.io.IOException;

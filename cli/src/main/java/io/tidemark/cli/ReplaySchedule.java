@@ -1,6 +1,6 @@
 package io.tidemark.cli;
 
-import io.tidemark.workload.replay.ReplayOptions;
+import io.tidemark.workload.replay.driver.ReplayOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

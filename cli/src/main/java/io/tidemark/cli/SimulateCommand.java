@@ -1,6 +1,7 @@
 package io.tidemark.cli;
 
-import io.tidemark.margin.Bounds;
+import io.tidemark.cli.io.CommandFailedException;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.simulation.fault.FaultSimulation;
 import io.tidemark.simulation.fault.SeedSweep;
 import java.io.PrintWriter;

@@ -1,6 +1,9 @@
 package io.tidemark.cli;
 
+import io.tidemark.cli.cluster.command.ClusterCommand;
 import io.tidemark.cli.desk.DeskCommand;
+import io.tidemark.cli.io.ErrorReporter;
+import io.tidemark.cli.io.StandardOutput;
 import io.tidemark.protocol.Release;
 import java.io.PrintStream;
 import java.nio.charset.Charset;

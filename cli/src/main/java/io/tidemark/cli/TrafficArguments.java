@@ -1,8 +1,8 @@
 package io.tidemark.cli;
 
-import io.tidemark.workload.generate.Preset;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.generate.scenario.Preset;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tidemark.cli;
 
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import picocli.CommandLine.Option;
 
 /** The options that describe a generated workload. */

@@ -1,12 +1,15 @@
 package io.tidemark.engine;
 
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.engine.cancel.BulkCancels;
+import io.tidemark.engine.feed.EngineMarks;
+import io.tidemark.engine.feed.Reporter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.SettlementVerdictEncoder;
 import io.tidemark.protocol.wire.UnpricedContractsDecoder;
-import io.tidemark.replication.Outbox;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.settings.ExchangeSettings;
+import io.tidemark.replication.channel.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

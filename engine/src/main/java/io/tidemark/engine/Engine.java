@@ -1,18 +1,35 @@
 package io.tidemark.engine;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.ClaimResult;
-import io.tidemark.escrow.DemandReporter;
-import io.tidemark.escrow.Holder;
-import io.tidemark.escrow.OpeningAllocation;
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.escrow.StepPacer;
-import io.tidemark.escrow.Uptime;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceUpdate;
-import io.tidemark.margin.settings.ExchangeSettings;
-import io.tidemark.margin.settings.OrderSelection;
+import io.tidemark.engine.book.BookDepths;
+import io.tidemark.engine.book.BookOrder;
+import io.tidemark.engine.book.BookOrderPool;
+import io.tidemark.engine.book.BookOrderPrefetcher;
+import io.tidemark.engine.book.BookOrderTable;
+import io.tidemark.engine.book.Books;
+import io.tidemark.engine.book.SelectedOrders;
+import io.tidemark.engine.cancel.BulkCancels;
+import io.tidemark.engine.cancel.DirectCancels;
+import io.tidemark.engine.cancel.EarlyCancels;
+import io.tidemark.engine.cancel.LimitCancels;
+import io.tidemark.engine.feed.EngineListener;
+import io.tidemark.engine.feed.EngineMarks;
+import io.tidemark.engine.feed.MarkRequests;
+import io.tidemark.engine.feed.Reporter;
+import io.tidemark.engine.limits.DeferredOrders;
+import io.tidemark.engine.limits.EngineLots;
+import io.tidemark.engine.limits.LotReservations;
+import io.tidemark.engine.matching.HeldOrders;
+import io.tidemark.engine.matching.LimitCheck;
+import io.tidemark.engine.matching.Matcher;
+import io.tidemark.engine.matching.WaitingOrders;
+import io.tidemark.escrow.batch.BatchScheduler;
+import io.tidemark.escrow.holder.ClaimResult;
+import io.tidemark.escrow.holder.DemandReporter;
+import io.tidemark.escrow.holder.Holder;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.escrow.policy.Uptime;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.MessageWriter;
@@ -64,10 +81,15 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.protocol.wire.UnpricedContractsDecoder;
 import io.tidemark.protocol.wire.WorkingLotsCapDecoder;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.PeerWatcher;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.settings.ExchangeSettings;
+import io.tidemark.reference.settings.OrderSelection;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.channel.PeerWatcher;
 import io.tidemark.replication.entry.InputCursor;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -97,7 +119,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final LotReservations reservations;
     private final Matcher matcher;
     private final LimitCheck limitCheck;
-    private final StepPacer pacer;
+    private final BatchScheduler pacer;
     private final SelectedOrders selected;
     private final BulkCancels cancels;
     private final LimitCancels limitCancels;
@@ -140,7 +162,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         firstUnfencedEpoch = new int[layout.gatewayCount()];
         earlyCancels = new EarlyCancels(layout.gatewayCount());
         reservations = new LotReservations(settings, lots, firstUnfencedEpoch, outbox);
-        pacer = new StepPacer(
+        pacer = new BatchScheduler(
                 policy.stepSize(),
                 layout.getGroupCount(),
                 writer,
@@ -324,7 +346,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         sourceGroup,
                         Messages.wrapDecoder(new EnableCancelOnDisconnectDecoder(), buffer, offset)
                                 .orderKey());
-            case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, writer);
+            case StepProbeDecoder.TEMPLATE_ID -> BatchScheduler.respondToProbe(sourceGroup, writer);
             case StepAckDecoder.TEMPLATE_ID -> pacer.onAcknowledgement(sourceGroup);
             case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
             case CancelNoticeAckDecoder.TEMPLATE_ID ->

@@ -1,9 +1,7 @@
 package io.tidemark.engine;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -25,7 +23,9 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckEncoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.replication.Outbox;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.replication.channel.Outbox;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -42,17 +42,17 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * One engine with a contract whose lot margin is 10 cents per price unit. Account 0 belongs to a funded member on shard
  * 0. Account 1 belongs to a member without funds on shard 1, and to a group on shard 0. Output is recorded as text.
  */
-final class EngineFixture implements Outbox {
+public final class EngineFixture implements Outbox {
     static final long PRICE_UNIT = 1_000_000_000L;
     static final GroupLayout LAYOUT = new GroupLayout(1, 1, 2);
-    static final int FUNDED_ACCOUNT = 0;
-    static final int UNFUNDED_ACCOUNT = 1;
+    public static final int FUNDED_ACCOUNT = 0;
+    public static final int UNFUNDED_ACCOUNT = 1;
 
-    final List<String> gatewayOutput = new ArrayList<>();
+    public final List<String> gatewayOutput = new ArrayList<>();
     final List<String> shardOutput = new ArrayList<>();
-    final List<Long> gatewayMarks = new ArrayList<>();
+    public final List<Long> gatewayMarks = new ArrayList<>();
     final BitSet fullChannels = new BitSet();
-    Engine engine;
+    public Engine engine;
     boolean isGatewayResponsive = true;
     int epoch;
     int contract;
@@ -69,7 +69,7 @@ final class EngineFixture implements Outbox {
     private final UnsafeBuffer input = new UnsafeBuffer(new byte[256]);
     long nowNs;
 
-    EngineFixture() {
+    public EngineFixture() {
         this(AllocationPolicy.DEFAULT_STEP_SIZE, /* hasSecondContract= */ false);
     }
 
@@ -95,13 +95,13 @@ final class EngineFixture implements Outbox {
         groups.forEach(group -> deliverMessage(group, beginMessage(new StepAckEncoder())));
     }
 
-    void advanceTime(long durationNs) {
+    public void advanceTime(long durationNs) {
         nowNs += durationNs;
         engine.beginEntry(nowNs, 0);
         engine.endEntry();
     }
 
-    void placeOrder(long key, int account, Side side, int quantity, long price, TimeInForce timeInForce) {
+    public void placeOrder(long key, int account, Side side, int quantity, long price, TimeInForce timeInForce) {
         deliverMessage(
                 0,
                 beginMessage(new PlaceOrderEncoder())
@@ -120,7 +120,7 @@ final class EngineFixture implements Outbox {
                         .timeInForce(timeInForce));
     }
 
-    void amendOrder(long key, int quantity, long price) {
+    public void amendOrder(long key, int quantity, long price) {
         deliverMessage(
                 0,
                 beginMessage(new AmendOrderEncoder())
@@ -132,7 +132,7 @@ final class EngineFixture implements Outbox {
                         .refusal(Reason.NONE));
     }
 
-    void removeOrder(long key) {
+    public void removeOrder(long key) {
         deliverMessage(0, beginMessage(new RemoveOrderEncoder()).orderKey(key));
     }
 
@@ -146,13 +146,13 @@ final class EngineFixture implements Outbox {
         engine.endEntry();
     }
 
-    void advanceToNextDeadline() {
+    public void advanceToNextDeadline() {
         nowNs = engine.getNextDeadlineNs();
         engine.beginEntry(nowNs, 0);
         engine.endEntry();
     }
 
-    void restartFromSnapshot() throws IOException {
+    public void restartFromSnapshot() throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         engine.writeSnapshot(new DataOutputStream(bytes));
         engine = createEngine();
@@ -207,7 +207,7 @@ final class EngineFixture implements Outbox {
         }
     }
 
-    static String describeFill(long key, int quantity, long price, long frozenAmount, long topUpAmount) {
+    public static String describeFill(long key, int quantity, long price, long frozenAmount, long topUpAmount) {
         return "filled " + key + " " + quantity + "@" + price + " " + frozenAmount + "+" + topUpAmount;
     }
 

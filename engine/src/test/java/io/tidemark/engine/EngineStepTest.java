@@ -4,7 +4,7 @@ import static io.tidemark.engine.EngineFixture.FUNDED_ACCOUNT;
 import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.escrow.StepPacer;
+import io.tidemark.escrow.batch.BatchScheduler;
 import io.tidemark.protocol.wire.ChangeEndEncoder;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.FenceEncoder;
@@ -153,15 +153,15 @@ class EngineStepTest {
     void stepsWaitForAGatewayThatIsBehindUnlessItIsUnresponsive() {
         setKillSwitch(Flag.TRUE);
         for (int entry = 0; entry < 10; entry++) {
-            fixture.advanceTime(StepPacer.MIN_INTERVAL_NS);
+            fixture.advanceTime(BatchScheduler.MIN_INTERVAL_NS);
         }
         assertThat(fixture.gatewayOutput).hasSize(2 * STEP_SIZE);
 
-        fixture.advanceTime(StepPacer.ACK_TIMEOUT_NS);
+        fixture.advanceTime(BatchScheduler.ACK_TIMEOUT_NS);
         assertThat(fixture.gatewayOutput).hasSize(3 * STEP_SIZE);
 
         fixture.isGatewayResponsive = false;
-        fixture.advanceTime(StepPacer.MIN_INTERVAL_NS);
+        fixture.advanceTime(BatchScheduler.MIN_INTERVAL_NS);
         assertThat(fixture.gatewayOutput).hasSize(4 * STEP_SIZE);
     }
 
@@ -182,11 +182,11 @@ class EngineStepTest {
     }
 
     private void runStep() throws IOException {
-        assertThat(fixture.nowNs).as("log time").isLessThan(ORDER_COUNT * StepPacer.MIN_INTERVAL_NS);
+        assertThat(fixture.nowNs).as("log time").isLessThan(ORDER_COUNT * BatchScheduler.MIN_INTERVAL_NS);
         int reportCount = fixture.gatewayOutput.size();
         fixture.restartFromSnapshot();
         fixture.acknowledgeProbes();
-        fixture.advanceTime(StepPacer.MIN_INTERVAL_NS);
+        fixture.advanceTime(BatchScheduler.MIN_INTERVAL_NS);
         assertThat(fixture.gatewayOutput.size() - reportCount).isLessThanOrEqualTo(3 * STEP_SIZE);
     }
 

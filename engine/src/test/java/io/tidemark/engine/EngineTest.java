@@ -8,7 +8,7 @@ import static io.tidemark.protocol.wire.Side.SELL;
 import static io.tidemark.protocol.wire.TimeInForce.DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.wire.AllocationEncoder;
 import io.tidemark.protocol.wire.DenialEncoder;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectEncoder;

@@ -4,8 +4,8 @@ import static io.tidemark.engine.EngineFixture.FUNDED_ACCOUNT;
 import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.escrow.StepPacer;
+import io.tidemark.escrow.batch.BatchScheduler;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.wire.AllocationEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.Side;
@@ -55,7 +55,7 @@ class RequestOrderTest {
         grantTopUp(stepFixture);
         for (int count = 0; count < 10; count++) {
             stepFixture.acknowledgeProbes();
-            stepFixture.advanceTime(StepPacer.MIN_INTERVAL_NS);
+            stepFixture.advanceTime(BatchScheduler.MIN_INTERVAL_NS);
         }
 
         assertThat(stepFixture.gatewayOutput)

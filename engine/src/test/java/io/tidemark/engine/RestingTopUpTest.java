@@ -4,13 +4,13 @@ import static io.tidemark.engine.EngineFixture.FUNDED_ACCOUNT;
 import static io.tidemark.engine.EngineFixture.UNFUNDED_ACCOUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.margin.ReferenceUpdate;
-import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.wire.AllocationEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.settings.ExchangeSettings;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

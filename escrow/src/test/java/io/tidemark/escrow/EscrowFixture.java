@@ -1,11 +1,18 @@
 package io.tidemark.escrow;
 
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.OpeningRule;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.escrow.holder.ClaimResult;
+import io.tidemark.escrow.holder.Holder;
+import io.tidemark.escrow.lender.Lender;
+import io.tidemark.escrow.lender.Pool;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceDataBuilder;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.exchange.OpeningRule;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -24,11 +31,11 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One member's resources at four gateways, one engine and one shard, with channels that the test drives. */
-final class EscrowFixture {
+public final class EscrowFixture {
     static final int GATEWAY_COUNT = 4;
-    static final int HOLDER_COUNT = GATEWAY_COUNT + 1;
-    static final long CAPACITY = 100_000;
-    static final long FUNDS = ResourceIds.getFunds(0);
+    public static final int HOLDER_COUNT = GATEWAY_COUNT + 1;
+    public static final long CAPACITY = 100_000;
+    public static final long FUNDS = ResourceIds.getFunds(0);
     static final long LIMIT = ResourceIds.getMemberLimit(0, 0, true);
 
     static final GroupLayout LAYOUT = new GroupLayout(GATEWAY_COUNT, 1, 1);
@@ -36,15 +43,15 @@ final class EscrowFixture {
     private final OpeningAllocation opening;
 
     final long resource;
-    final Holder[] holders = new Holder[HOLDER_COUNT];
+    public final Holder[] holders = new Holder[HOLDER_COUNT];
 
     /** The granted and unspent amount of each holder's current epoch. */
-    final long[] frozen = new long[HOLDER_COUNT];
+    public final long[] frozen = new long[HOLDER_COUNT];
 
-    final BitSet unreachableHolders = new BitSet();
+    public final BitSet unreachableHolders = new BitSet();
     boolean isLenderChannelFull;
-    Lender lender;
-    long nowNs;
+    public Lender lender;
+    public long nowNs;
     long messageCount;
 
     private final List<Queue<DirectBuffer>> toLender = createChannels();
@@ -56,7 +63,7 @@ final class EscrowFixture {
         this(resource, OpeningRule.LATEST);
     }
 
-    EscrowFixture(long resource, OpeningRule rule) {
+    public EscrowFixture(long resource, OpeningRule rule) {
         Exchange exchange = createExchange();
         opening = new OpeningAllocation(
                 new Exchange(exchange.referenceData(), exchange.positions(), rule), LAYOUT, POLICY);
@@ -64,11 +71,11 @@ final class EscrowFixture {
         createTiers();
     }
 
-    Pool getPool() {
+    public Pool getPool() {
         return lender.peekPool(resource);
     }
 
-    long startClaim(int holder, long amount) {
+    public long startClaim(int holder, long amount) {
         long claimId = claimAmounts.size();
         claimAmounts.put(claimId, amount);
         runHolderEntry(
@@ -81,11 +88,11 @@ final class EscrowFixture {
         return claimId;
     }
 
-    ClaimResult getResult(long claimId) {
+    public ClaimResult getResult(long claimId) {
         return claimResults.get(claimId);
     }
 
-    ClaimResult completeClaim(int holder, long amount) {
+    public ClaimResult completeClaim(int holder, long amount) {
         long claimId = startClaim(holder, amount);
         deliverAll();
         while (getResult(claimId) == ClaimResult.PENDING && lender.getNextDeadlineNs() != Long.MAX_VALUE) {
@@ -96,31 +103,31 @@ final class EscrowFixture {
         return getResult(claimId);
     }
 
-    void release(int holder, long amount) {
+    public void release(int holder, long amount) {
         frozen[holder] -= amount;
         runHolderEntry(holder, target -> target.releaseCredit(target.getSlice(resource), amount, target.getEpoch()));
     }
 
-    void advanceTime(long durationNs) {
+    public void advanceTime(long durationNs) {
         nowNs += durationNs;
         for (int holder = 0; holder < HOLDER_COUNT; holder++) {
             runHolderEntry(holder, target -> {});
         }
     }
 
-    void runHolderEntry(int holder, Consumer<Holder> action) {
+    public void runHolderEntry(int holder, Consumer<Holder> action) {
         holders[holder].beginEntry(nowNs);
         action.accept(holders[holder]);
         holders[holder].endEntry();
     }
 
-    void runLenderEntry(Consumer<Pool> action) {
+    public void runLenderEntry(Consumer<Pool> action) {
         lender.beginEntry(nowNs);
         action.accept(lender.getPool(resource));
         lender.endEntry();
     }
 
-    boolean deliverToLender(int holder) {
+    public boolean deliverToLender(int holder) {
         DirectBuffer message = toLender.get(holder).poll();
         if (message != null) {
             runLenderEntry(pool -> lender.onMessage(holder, message, 0));
@@ -128,7 +135,7 @@ final class EscrowFixture {
         return message != null;
     }
 
-    boolean deliverToHolder(int holder) {
+    public boolean deliverToHolder(int holder) {
         DirectBuffer message = toHolder.get(holder).poll();
         if (message != null) {
             runHolderEntry(holder, target -> target.onMessage(message, 0));
@@ -137,7 +144,7 @@ final class EscrowFixture {
     }
 
     /** Delivers messages until the channels of the reachable holders are empty. */
-    void deliverAll() {
+    public void deliverAll() {
         long maxMessageCount = messageCount + 10_000;
         for (boolean hasDelivered = true; hasDelivered; ) {
             hasDelivered = false;

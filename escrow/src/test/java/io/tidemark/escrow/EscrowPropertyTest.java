@@ -7,6 +7,8 @@ import static io.tidemark.escrow.EscrowFixture.HOLDER_COUNT;
 import static io.tidemark.escrow.EscrowFixture.LIMIT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.escrow.holder.ClaimResult;
+import io.tidemark.escrow.lender.Pool;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;

@@ -1,17 +1,22 @@
 package io.tidemark.escrow;
 
-import static io.tidemark.escrow.ClaimResult.DENIED;
-import static io.tidemark.escrow.ClaimResult.GRANTED;
-import static io.tidemark.escrow.ClaimResult.PENDING;
-import static io.tidemark.escrow.ClaimResult.UNAVAILABLE;
 import static io.tidemark.escrow.EscrowFixture.CAPACITY;
 import static io.tidemark.escrow.EscrowFixture.FUNDS;
 import static io.tidemark.escrow.EscrowFixture.GATEWAY_COUNT;
 import static io.tidemark.escrow.EscrowFixture.LIMIT;
+import static io.tidemark.escrow.holder.ClaimResult.DENIED;
+import static io.tidemark.escrow.holder.ClaimResult.GRANTED;
+import static io.tidemark.escrow.holder.ClaimResult.PENDING;
+import static io.tidemark.escrow.holder.ClaimResult.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.OpeningRule;
+import io.tidemark.escrow.holder.Holder;
+import io.tidemark.escrow.lender.HoldStatus;
+import io.tidemark.escrow.lender.Pool;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.exchange.OpeningRule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,9 @@
 package io.tidemark.gateway;
 
-import io.tidemark.gateway.fix.FixAcceptor;
-import io.tidemark.gateway.fix.FixAction;
+import io.tidemark.fix.FixAcceptor;
+import io.tidemark.fix.state.FixAction;
+import io.tidemark.gateway.cancel.CancelOnDisconnect;
+import io.tidemark.gateway.cancel.MassCancels;
 
 /** Executes the actions of the FIX acceptor between its calls, so that no account event reaches it during one. */
 final class FixDispatcher {

@@ -2,6 +2,16 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.RequestFields.hasValidEnums;
 
+import io.tidemark.gateway.cancel.Cancellations;
+import io.tidemark.gateway.cancel.MassCancels;
+import io.tidemark.gateway.check.LoadShedder;
+import io.tidemark.gateway.check.ParkedRequests;
+import io.tidemark.gateway.lifecycle.GatewayListener;
+import io.tidemark.gateway.order.RetractedOrders;
+import io.tidemark.gateway.prefetch.Prefetcher;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.AccountStates;
+import io.tidemark.gateway.state.Request;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;

@@ -1,13 +1,12 @@
 package io.tidemark.gateway;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.ClaimResult;
-import io.tidemark.escrow.Holder;
-import io.tidemark.escrow.Lender;
-import io.tidemark.escrow.OpeningAllocation;
-import io.tidemark.escrow.Pool;
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.escrow.holder.ClaimResult;
+import io.tidemark.escrow.holder.Holder;
+import io.tidemark.escrow.lender.Lender;
+import io.tidemark.escrow.lender.Pool;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
@@ -25,6 +24,7 @@ import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseEncoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
+import io.tidemark.reference.ReferenceData;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,11 +39,11 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** The production lenders of all shards and the idle holders of the other groups, as seen by gateway 0. */
-final class EscrowPeers {
+public final class EscrowPeers {
     private record Envelope(int source, int destination, DirectBuffer message) {}
 
     /** The delivered confirmations, as "[all ]CONTRACT: LONG/SHORT[ withheld AMOUNT spent AMOUNT]". */
-    final List<String> confirmations = new ArrayList<>();
+    public final List<String> confirmations = new ArrayList<>();
 
     private final GroupLayout layout;
     private final Supplier<ReferenceData> referenceData;
@@ -90,14 +90,14 @@ final class EscrowPeers {
         inFlight.add(new Envelope(0, shardGroup, message));
     }
 
-    List<Integer> listTemplateIdsInFlight() {
+    public List<Integer> listTemplateIdsInFlight() {
         return inFlight.stream()
                 .map(envelope -> Messages.getTemplateId(envelope.message(), 0))
                 .toList();
     }
 
     /** Delivers the oldest message in flight. Returns false if there is none. */
-    boolean deliverMessage(long nowNs) {
+    public boolean deliverMessage(long nowNs) {
         Envelope envelope = inFlight.poll();
         if (envelope == null) {
             return false;
@@ -156,7 +156,7 @@ final class EscrowPeers {
         holder.endEntry();
     }
 
-    long getOutstanding(long resource) {
+    public long getOutstanding(long resource) {
         return getLender(resource).peekPool(resource).getOutstanding(0);
     }
 

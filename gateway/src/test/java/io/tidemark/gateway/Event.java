@@ -11,7 +11,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import org.agrona.DirectBuffer;
 
 /** A decoded {@code AccountEvent}. */
-record Event(
+public record Event(
         EventType type,
         int account,
         long sequence,
@@ -42,7 +42,7 @@ record Event(
     }
 
     /** Returns text such as {@code accepted 7 x10 100.00} or {@code rejected 8 price_limit}. */
-    String toSummary() {
+    public String toSummary() {
         String values = type.name().endsWith("REJECTED") ? "" : " x" + quantity + " " + Money.format(amount);
         return (Codes.getCode(type) + " " + orderId + values + " " + Codes.getCode(reason)).strip();
     }

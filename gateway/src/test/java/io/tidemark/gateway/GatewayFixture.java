@@ -2,17 +2,12 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.escrow.Slice;
-import io.tidemark.margin.CarriedPositions;
-import io.tidemark.margin.Contract;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceUpdate;
-import io.tidemark.margin.prices.ContractPrices;
-import io.tidemark.margin.settings.ExchangeSettings;
+import io.tidemark.escrow.holder.Slice;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.gateway.query.GatewayReader;
+import io.tidemark.marks.ContractPrices;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
@@ -32,6 +27,12 @@ import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.exchange.CarriedPositions;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.replication.entry.InputCursor;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -59,43 +60,43 @@ import org.junit.jupiter.api.AfterEach;
  * <p>The lot margin of {@code MINI} is a tenth of its price, and its mark is 100. Prices are given in whole units. Each
  * member has 1,000.00 available.
  */
-abstract class GatewayFixture {
-    static final GroupLayout LAYOUT = new GroupLayout(2, 1, 2);
-    static final int ENGINE_GROUP = LAYOUT.getEngineGroup(0);
-    static final int SHARD_GROUP = LAYOUT.getShardGroup(0);
-    static final Duration PARK_TIMEOUT = Duration.ofNanos(AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
-    static final long CLIENT_ID = 1_000_000;
+public abstract class GatewayFixture {
+    public static final GroupLayout LAYOUT = new GroupLayout(2, 1, 2);
+    public static final int ENGINE_GROUP = LAYOUT.getEngineGroup(0);
+    public static final int SHARD_GROUP = LAYOUT.getShardGroup(0);
+    public static final Duration PARK_TIMEOUT = Duration.ofNanos(AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS);
+    public static final long CLIENT_ID = 1_000_000;
 
-    static final int MEMBER = 0;
-    static final int OTHER_MEMBER = 1;
+    public static final int MEMBER = 0;
+    public static final int OTHER_MEMBER = 1;
 
-    static final int ACCOUNT = 0;
+    public static final int ACCOUNT = 0;
 
     /** Of {@code MEMBER}, with 10 long lots of {@code MINI}. */
-    static final int HOLDING_ACCOUNT = 1;
+    public static final int HOLDING_ACCOUNT = 1;
 
-    static final int GROUP_ACCOUNT = 2;
+    public static final int GROUP_ACCOUNT = 2;
 
     /** Of {@code OTHER_MEMBER}, in the same group as {@code GROUP_ACCOUNT}. */
-    static final int OTHER_ACCOUNT = 3;
+    public static final int OTHER_ACCOUNT = 3;
 
-    static final int REMOTE_ACCOUNT = 4;
+    public static final int REMOTE_ACCOUNT = 4;
 
-    static final int MINI = 0;
+    public static final int MINI = 0;
 
     /** Has the weight 10 and the lot margin 1.00. A member may hold 30 lots of it, and a group 20. */
-    static final int LIMITED = 1;
+    public static final int LIMITED = 1;
 
-    final List<Event> events = new ArrayList<>();
-    final Map<Long, Reason> results = new HashMap<>();
-    final Queue<byte[]> engineReports = new ArrayDeque<>();
-    final ScriptedEngine engine = new ScriptedEngine(engineReports::add, this::takeEngineLots);
-    final ReplicatedGateway replicas;
-    final EscrowPeers peers;
-    final Gateway gateway;
-    final GatewayReader view;
-    long clientId = CLIENT_ID;
-    long nowNs;
+    public final List<Event> events = new ArrayList<>();
+    public final Map<Long, Reason> results = new HashMap<>();
+    public final Queue<byte[]> engineReports = new ArrayDeque<>();
+    public final ScriptedEngine engine = new ScriptedEngine(engineReports::add, this::takeEngineLots);
+    public final ReplicatedGateway replicas;
+    public final EscrowPeers peers;
+    public final Gateway gateway;
+    public final GatewayReader view;
+    public long clientId = CLIENT_ID;
+    public long nowNs;
 
     private final Set<Long> unansweredRequestIds = new HashSet<>();
     private final Map<Integer, Long> lastSequences = new HashMap<>();
@@ -103,7 +104,7 @@ abstract class GatewayFixture {
     private int checkedEventCount;
     private int deliveredAdmissionCount;
 
-    GatewayFixture() {
+    public GatewayFixture() {
         this(AllocationPolicy.createDefault());
     }
 
@@ -120,7 +121,7 @@ abstract class GatewayFixture {
         runLedger();
     }
 
-    static Exchange createExchange() {
+    public static Exchange createExchange() {
         ReferenceData referenceData = ReferenceData.builder()
                 .addProduct("INDEX", "0.1", "0", 1_000_000, 1_000_000)
                 .addProduct("METAL", "0.01", "0", 300, 200)
@@ -165,23 +166,23 @@ abstract class GatewayFixture {
     }
 
     /** Checks the events since the previous call. */
-    void expectEvents(String... summaries) {
+    public void expectEvents(String... summaries) {
         assertThat(events.subList(checkedEventCount, events.size()))
                 .map(Event::toSummary)
                 .containsExactly(summaries);
         skipEvents();
     }
 
-    void skipEvents() {
+    public void skipEvents() {
         checkedEventCount = events.size();
     }
 
-    Event getLastEvent() {
+    public Event getLastEvent() {
         return events.get(events.size() - 1);
     }
 
     /** Sends a day order that opens long lots of {@code MINI}, unless {@code changes} says otherwise. */
-    long sendOrder(int account, long orderId, long quantity, long price, Consumer<NewOrderEncoder> changes) {
+    public long sendOrder(int account, long orderId, long quantity, long price, Consumer<NewOrderEncoder> changes) {
         return sendRequest(Messages.encode(
                 new NewOrderEncoder(),
                 order -> changes.accept(order.account(account)
@@ -194,12 +195,12 @@ abstract class GatewayFixture {
                         .timeInForce(TimeInForce.DAY))));
     }
 
-    long sendOrder(int account, long orderId, long quantity, long price) {
+    public long sendOrder(int account, long orderId, long quantity, long price) {
         return sendOrder(account, orderId, quantity, price, order -> {});
     }
 
     /** Sends a sell order of {@code HOLDING_ACCOUNT}. */
-    long sendSell(long orderId, long quantity, Effect effect) {
+    public long sendSell(long orderId, long quantity, Effect effect) {
         return sendOrder(
                 HOLDING_ACCOUNT,
                 orderId,
@@ -209,11 +210,11 @@ abstract class GatewayFixture {
     }
 
     /** Sends an order and checks that it is accepted, with the ledger's help if necessary. */
-    void placeOrder(int account, long orderId, long quantity, long price) {
+    public void placeOrder(int account, long orderId, long quantity, long price) {
         placeOrder(account, orderId, Side.BUY, quantity, price);
     }
 
-    void placeOrder(int account, long orderId, Side side, long quantity, long price) {
+    public void placeOrder(int account, long orderId, Side side, long quantity, long price) {
         sendOrder(account, orderId, quantity, price, order -> order.side(side));
         runLedger();
 
@@ -221,12 +222,12 @@ abstract class GatewayFixture {
         skipEvents();
     }
 
-    long sendCancel(int account, long orderId) {
+    public long sendCancel(int account, long orderId) {
         return sendRequest(Messages.encode(
                 new CancelOrderEncoder(), cancel -> cancel.account(account).orderId(orderId)));
     }
 
-    long sendReplace(int account, long orderId, long quantity, long price) {
+    public long sendReplace(int account, long orderId, long quantity, long price) {
         return sendRequest(Messages.encode(
                 new ReplaceOrderEncoder(),
                 replace -> replace.account(account)
@@ -235,7 +236,7 @@ abstract class GatewayFixture {
                         .price(price * Prices.ONE)));
     }
 
-    long sendMassCancel(int member, int account, int contract, Side side) {
+    public long sendMassCancel(int member, int account, int contract, Side side) {
         return sendRequest(Messages.encode(
                 new MassCancelEncoder(),
                 cancel -> cancel.member(member)
@@ -245,12 +246,12 @@ abstract class GatewayFixture {
     }
 
     /** Returns the request's id. */
-    long sendRequest(byte[] request) {
+    public long sendRequest(byte[] request) {
         return sendRequests(List.of(request));
     }
 
     /** Sends one batch, and returns the id of its first request. */
-    long sendRequests(List<byte[]> requests) {
+    public long sendRequests(List<byte[]> requests) {
         long firstRequestId = gateway.getNextRequestId(clientId);
         LongStream.range(firstRequestId, firstRequestId + requests.size()).forEach(unansweredRequestIds::add);
         var bytes = new ByteArrayOutputStream();
@@ -259,7 +260,7 @@ abstract class GatewayFixture {
         return firstRequestId;
     }
 
-    void applyBatch(long requestId, byte[] request) {
+    public void applyBatch(long requestId, byte[] request) {
         byte[] header = Messages.encode(
                 new RequestBatchEncoder(), batch -> batch.clientId(clientId).firstRequestId(requestId));
         applyCommand(ByteBuffer.allocate(header.length + request.length)
@@ -268,7 +269,7 @@ abstract class GatewayFixture {
                 .array());
     }
 
-    void applyCommand(byte[] command) {
+    public void applyCommand(byte[] command) {
         applyEntry(replica -> {
             var buffer = new UnsafeBuffer(command);
             // The restored copy gets no preview, so each test also checks that prefetching changes nothing.
@@ -279,15 +280,15 @@ abstract class GatewayFixture {
         });
     }
 
-    <E extends MessageEncoderFlyweight> void sendFromShard(E encoder, Consumer<E> fields) {
+    public <E extends MessageEncoderFlyweight> void sendFromShard(E encoder, Consumer<E> fields) {
         applyMessage(SHARD_GROUP, new UnsafeBuffer(Messages.encode(encoder, fields)));
     }
 
-    void applyMessage(int sourceGroup, DirectBuffer message) {
+    public void applyMessage(int sourceGroup, DirectBuffer message) {
         applyEntry(replica -> replica.onMessage(sourceGroup, message, 0, message.capacity()));
     }
 
-    void setMark(long price) {
+    public void setMark(long price) {
         applyMessage(ENGINE_GROUP, new UnsafeBuffer(Messages.encode(new PriceSetEncoder(), set -> {
             var prices = new ContractPrices();
             prices.resetPrices(gateway.getReferenceData().getContract(MINI));
@@ -303,17 +304,17 @@ abstract class GatewayFixture {
         })));
     }
 
-    void setMarginCall(boolean isInMarginCall) {
+    public void setMarginCall(boolean isInMarginCall) {
         sendFromShard(
                 new MarginCallStatusEncoder(),
                 status -> status.member(MEMBER).inMarginCall(Messages.toFlag(isInMarginCall)));
     }
 
-    void applyUpdates(ReferenceUpdate... updates) {
+    public void applyUpdates(ReferenceUpdate... updates) {
         applyMessage(SHARD_GROUP, new UnsafeBuffer(ExchangeSettings.encodeReferenceChange(List.of(updates))));
     }
 
-    void advanceTime(Duration duration) {
+    public void advanceTime(Duration duration) {
         long endNs = nowNs + duration.toNanos();
         while (gateway.getNextDeadlineNs() <= endNs) {
             nowNs = Math.max(nowNs, gateway.getNextDeadlineNs());
@@ -327,7 +328,7 @@ abstract class GatewayFixture {
 
     /** Delivers messages between the gateway, the shards and the other holders until none is in flight. The
      * engine then decides the orders that lacked lots at the gateway. */
-    void runLedger() {
+    public void runLedger() {
         for (int messageCount = 0; peers.deliverMessage(nowNs); messageCount++) {
             assertThat(messageCount).as("messages without new input").isLessThan(10_000);
         }
@@ -338,13 +339,13 @@ abstract class GatewayFixture {
     }
 
     /** Lets the engine answer all amendments, removals and undecided orders. */
-    void runEngine() {
+    public void runEngine() {
         deliverEngineReports();
         engine.readAllMessages();
         deliverEngineReports();
     }
 
-    void deliverEngineReports() {
+    public void deliverEngineReports() {
         List<byte[]> reports = List.copyOf(engineReports);
         engineReports.clear();
         deliveredAdmissionCount = engine.admittedOrders.size();
@@ -352,22 +353,22 @@ abstract class GatewayFixture {
                 reports.forEach(report -> replica.onMessage(ENGINE_GROUP, new UnsafeBuffer(report), 0, report.length)));
     }
 
-    ScriptedEngine.EngineOrder getEngineOrder(long orderId) {
+    public ScriptedEngine.EngineOrder getEngineOrder(long orderId) {
         return engineOrdersById.get(orderId);
     }
 
-    void fillOrder(long orderId, int quantity, long price) {
+    public void fillOrder(long orderId, int quantity, long price) {
         executeFill(getEngineOrder(orderId), quantity, price * Prices.ONE);
         deliverEngineReports();
     }
 
-    void removeOrder(long orderId, Reason reason) {
+    public void removeOrder(long orderId, Reason reason) {
         engine.remove(getEngineOrder(orderId), reason);
         deliverEngineReports();
     }
 
     /** Fills at the engine and the ledger. The report to the gateway stays in flight. */
-    void executeFill(ScriptedEngine.EngineOrder order, int quantity, long price) {
+    public void executeFill(ScriptedEngine.EngineOrder order, int quantity, long price) {
         ReferenceData referenceData = gateway.getReferenceData();
         long collected = order.isOpening ? quantity * referenceData.computeLotMargin(order.contract, price) : 0;
         long freeze = Math.max(0, quantity * order.lotMargin);
@@ -414,7 +415,7 @@ abstract class GatewayFixture {
     }
 
     /** Fences the current epoch at the engine and the shards. The reports to the gateway stay in flight. */
-    void fenceEpoch() {
+    public void fenceEpoch() {
         int epoch = gateway.getEpoch();
         engine.firstUnfencedEpoch = epoch + 1;
         engineReports.add(Messages.encode(new EpochFencedEncoder(), fence -> fence.epoch(epoch)));
@@ -422,7 +423,7 @@ abstract class GatewayFixture {
         peers.reclaimEpoch(epoch, nowNs);
     }
 
-    final void applyEntry(Consumer<Gateway> input) {
+    public final void applyEntry(Consumer<Gateway> input) {
         ReplicatedGateway.Output output = replicas.applyEntry(nowNs, input);
         int oldOrderCount = engine.listOrders().size();
         for (ReplicatedGateway.Message message : output.messages()) {

@@ -2,12 +2,12 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.ReferenceUpdate;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.ChangeEndEncoder;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
+import io.tidemark.reference.ReferenceUpdate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

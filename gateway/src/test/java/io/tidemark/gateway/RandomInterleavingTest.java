@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.gateway.query.LiveOrder;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;

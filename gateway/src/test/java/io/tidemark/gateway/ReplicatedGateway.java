@@ -2,9 +2,10 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.gateway.fix.ConnectionListener;
+import io.tidemark.fix.session.ConnectionListener;
+import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.replication.Outbox;
+import io.tidemark.replication.channel.Outbox;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -27,7 +28,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Applies each entry to a gateway and to a copy that was restored from the snapshot taken just before, and checks that
  * both produce the same output and the same next snapshot. So every test also tests a restore at each of its steps.
  */
-final class ReplicatedGateway {
+public final class ReplicatedGateway {
     record Message(int group, DirectBuffer buffer) {}
 
     record Output(List<Message> messages, List<Event> events, Map<Long, Reason> results) {
@@ -36,8 +37,8 @@ final class ReplicatedGateway {
         }
     }
 
-    final BitSet unresponsiveGroups = new BitSet();
-    final Map<Long, ConnectionListener> fixConnections = new HashMap<>();
+    public final BitSet unresponsiveGroups = new BitSet();
+    public final Map<Long, ConnectionListener> fixConnections = new HashMap<>();
     final Gateway gateway;
 
     private final BiFunction<Outbox, GatewayListener, Gateway> factory;

@@ -2,8 +2,6 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.settings.OrderSelection;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -23,6 +21,8 @@ import io.tidemark.protocol.wire.RemoveOrdersDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.StepAckEncoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.settings.OrderSelection;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -32,20 +32,20 @@ import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
 /** An engine without a book: the test decides when it reads its channel, and when an order fills or is removed. */
-final class ScriptedEngine {
-    static final class EngineOrder {
-        long key;
-        long price;
+public final class ScriptedEngine {
+    public static final class EngineOrder {
+        public long key;
+        public long price;
         long lotMargin;
         int account;
         int contract;
-        int epoch;
+        public int epoch;
         int quantity;
         int gatewayQuantity;
         int filledQuantity;
         boolean isBuy;
         boolean isOpening;
-        boolean cancelsOnDisconnect;
+        public boolean cancelsOnDisconnect;
 
         int getEngineLots() {
             return quantity - Math.max(gatewayQuantity, filledQuantity);
@@ -151,11 +151,11 @@ final class ScriptedEngine {
     }
 
     /** Returns the live orders, oldest first. */
-    List<EngineOrder> listOrders() {
+    public List<EngineOrder> listOrders() {
         return List.copyOf(ordersByKey.values());
     }
 
-    List<Integer> listUnreadTemplateIds() {
+    public List<Integer> listUnreadTemplateIds() {
         return inbox.stream().map(message -> Messages.getTemplateId(message, 0)).toList();
     }
 
@@ -215,7 +215,7 @@ final class ScriptedEngine {
                         .quantity(quantity)));
     }
 
-    void remove(EngineOrder order, Reason reason) {
+    public void remove(EngineOrder order, Reason reason) {
         limits.takeLots(order, -order.getEngineLots());
         ordersByKey.remove(order.key);
         gatewayChannel.accept(Messages.encode(

@@ -2,8 +2,9 @@ package io.tidemark.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.StepPacer;
+import io.tidemark.escrow.batch.BatchScheduler;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.gateway.cancel.MassCancels;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
@@ -160,7 +161,7 @@ class StepTest extends GatewayFixture {
     private void runStep() {
         assertThat(engine.listUnreadTemplateIds()).as("cancels and a probe").hasSizeLessThanOrEqualTo(STEP_SIZE + 1);
         runEngine();
-        advanceTime(Duration.ofNanos(StepPacer.MIN_INTERVAL_NS));
+        advanceTime(Duration.ofNanos(BatchScheduler.MIN_INTERVAL_NS));
     }
 
     private void expectCancels(Reason reason, long firstOrderId, long lastOrderId) {

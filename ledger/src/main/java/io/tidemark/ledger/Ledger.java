@@ -1,17 +1,42 @@
 package io.tidemark.ledger;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
-import io.tidemark.escrow.Pool;
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.escrow.StepPacer;
+import io.tidemark.control.CommandAssembler;
+import io.tidemark.control.CommandPlanner;
+import io.tidemark.escrow.batch.BatchScheduler;
+import io.tidemark.escrow.lender.Pool;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.ledger.archive.ArchiveRecorder;
 import io.tidemark.ledger.archive.ArchiveState;
-import io.tidemark.ledger.command.CommandAssembler;
-import io.tidemark.ledger.command.CommandPlanner;
-import io.tidemark.margin.CarriedImbalance;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.ledger.change.ChangeAuthority;
+import io.tidemark.ledger.change.ChangeLog;
+import io.tidemark.ledger.change.ChangeReceiver;
+import io.tidemark.ledger.funds.Confirmations;
+import io.tidemark.ledger.funds.DenialDeferrals;
+import io.tidemark.ledger.funds.EngineFeeds;
+import io.tidemark.ledger.funds.FundsMonitor;
+import io.tidemark.ledger.lease.GrantedClosePermits;
+import io.tidemark.ledger.lease.GrantedLeases;
+import io.tidemark.ledger.limits.LimitReport;
+import io.tidemark.ledger.limits.PositionLimits;
+import io.tidemark.ledger.settlement.NegativeBalances;
+import io.tidemark.ledger.settlement.Settlement;
+import io.tidemark.ledger.settlement.SettlementReview;
+import io.tidemark.ledger.state.AccountCredit;
+import io.tidemark.ledger.state.LedgerCounter;
+import io.tidemark.ledger.state.LedgerListener;
+import io.tidemark.ledger.state.LedgerMember;
+import io.tidemark.ledger.state.Marks;
+import io.tidemark.ledger.state.Members;
+import io.tidemark.ledger.state.Shard;
+import io.tidemark.ledger.state.Valuation;
+import io.tidemark.ledger.transfer.Transfers;
+import io.tidemark.ledger.valuation.CarriedLosses;
+import io.tidemark.ledger.valuation.FeedMonitor;
+import io.tidemark.ledger.valuation.LateMembers;
+import io.tidemark.ledger.valuation.RevaluationScheduler;
+import io.tidemark.ledger.valuation.TermsCredits;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -73,8 +98,12 @@ import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.protocol.wire.WorkingLotsTotalDecoder;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.CarriedImbalance;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -100,10 +129,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Shard shard;
     private final Marks marks;
     private final Members members;
-    private final Corrector corrector;
+    private final RevaluationScheduler corrector;
     private final GrantedLeases leases;
     private final LateMembers lateMembers;
-    private final GrantedStepPermits stepPermits;
+    private final GrantedClosePermits stepPermits;
     private final FeedMonitor feedMonitor;
     private final FundsMonitor monitor;
     private final PositionLimits limits;
@@ -116,7 +145,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final Transfers transfers;
     private final Settlement settlement;
     private final SettlementReview review;
-    private final Deficits deficits;
+    private final NegativeBalances deficits;
     private final CommandAssembler assembler = new CommandAssembler();
     private final ChangeReceiver receiver;
     private final ChangeAuthority authority;
@@ -134,10 +163,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         shard = new Shard(index, layout, exchange.referenceData(), opening, policy, outbox);
         marks = new Marks(shard);
         members = new Members(shard, marks, exchange);
-        corrector = new Corrector(shard, marks, members);
+        corrector = new RevaluationScheduler(shard, marks, members);
         leases = new GrantedLeases(shard, listener);
         lateMembers = new LateMembers(shard, marks, members);
-        stepPermits = new GrantedStepPermits(shard);
+        stepPermits = new GrantedClosePermits(shard);
         feedMonitor = new FeedMonitor(shard, marks);
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);
@@ -148,7 +177,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         deferrals = new DenialDeferrals(shard, marks, members, corrector, monitor, termsCredits);
         changeLog = new ChangeLog(shard);
         settlement = new Settlement(shard, marks, members, corrector, monitor, confirmations);
-        deficits = new Deficits(shard, members, settlement);
+        deficits = new NegativeBalances(shard, members, settlement);
         transfers = new Transfers(shard, marks, members, corrector, monitor, deficits, changeLog, listener);
         recorder = new ArchiveRecorder(shard, members, settlement);
         transfers.setAppliedListener(recorder::addTransfer);
@@ -256,7 +285,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         return settlement.getRequestedDay() > settlement.getTradingDay();
     }
 
-    Members getMembers() {
+    public Members getMembers() {
         return members;
     }
 
@@ -322,7 +351,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case RevaluationRequestDecoder.TEMPLATE_ID ->
                 deferrals.onRevaluationRequest(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)
                         .member());
-            case StepProbeDecoder.TEMPLATE_ID -> StepPacer.respondToProbe(sourceGroup, shard.writer);
+            case StepProbeDecoder.TEMPLATE_ID -> BatchScheduler.respondToProbe(sourceGroup, shard.writer);
             case PeerProbeDecoder.TEMPLATE_ID -> leases.onPeerProbe(sourceGroup, buffer, offset);
             case PeerReportDecoder.TEMPLATE_ID ->
                 leases.onPeerReport(sourceGroup, Messages.wrapDecoder(new PeerReportDecoder(), buffer, offset));

@@ -1,12 +1,15 @@
 package io.tidemark.ledger;
 
-import io.tidemark.escrow.Pool;
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.margin.Account;
-import io.tidemark.margin.Contract;
-import io.tidemark.margin.LimitScope;
-import io.tidemark.margin.Product;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.escrow.lender.Pool;
+import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.ledger.lease.GrantedLeases;
+import io.tidemark.ledger.settlement.NegativeBalances;
+import io.tidemark.ledger.state.LedgerCounter;
+import io.tidemark.ledger.state.LedgerMember;
+import io.tidemark.ledger.state.Marks;
+import io.tidemark.ledger.state.Members;
+import io.tidemark.ledger.state.Shard;
+import io.tidemark.ledger.state.WideSum;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.ExchangeInfo;
@@ -16,6 +19,11 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.PartyType;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Account;
+import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.LimitScope;
+import io.tidemark.reference.model.Product;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -37,10 +45,10 @@ final class LedgerReports {
     private final Shard shard;
     private final Marks marks;
     private final Members members;
-    private final Deficits deficits;
+    private final NegativeBalances deficits;
     private final GrantedLeases leases;
 
-    LedgerReports(Shard shard, Marks marks, Members members, Deficits deficits, GrantedLeases leases) {
+    LedgerReports(Shard shard, Marks marks, Members members, NegativeBalances deficits, GrantedLeases leases) {
         this.shard = shard;
         this.marks = marks;
         this.members = members;

@@ -2,11 +2,6 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.MarginMath;
-import io.tidemark.margin.Member;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.Spread;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
@@ -16,6 +11,11 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.Member;
+import io.tidemark.reference.model.Spread;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

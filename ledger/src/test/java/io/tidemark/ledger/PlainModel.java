@@ -1,21 +1,21 @@
 package io.tidemark.ledger;
 
 import io.tidemark.ledger.TestExchange.Event;
-import io.tidemark.margin.Exchange;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.exchange.PositionStore;
 import java.util.stream.IntStream;
 
 /** Computes members' figures from nothing but the opening data, the clients' events and the final marks. */
-final class PlainModel {
+public final class PlainModel {
     private PlainModel() {}
 
     /** Returns the exact profit since the opening, in units of 10<sup>-4</sup>, and the requirement in cents. */
-    static Figures computeFigures(Exchange opening, TestExchange exchange, int member) {
+    public static Figures computeFigures(Exchange opening, TestExchange exchange, int member) {
         ReferenceData data = exchange.getReferenceData();
         PositionStore positions = opening.createPositionStore(account -> true);
         for (Event event : exchange.events) {
@@ -46,5 +46,5 @@ final class PlainModel {
                         .sum());
     }
 
-    record Figures(long profit, long requirement) {}
+    public record Figures(long profit, long requirement) {}
 }

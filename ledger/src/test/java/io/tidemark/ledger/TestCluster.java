@@ -3,16 +3,17 @@ package io.tidemark.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.engine.Engine;
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.gateway.GatewayListener;
-import io.tidemark.margin.Exchange;
+import io.tidemark.gateway.lifecycle.GatewayListener;
+import io.tidemark.ledger.state.LedgerListener;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -41,8 +42,8 @@ import org.agrona.concurrent.UnsafeBuffer;
  * expired deadline applies one entry. Each shard also has a second replica, which tests replace from snapshots and
  * which must send the same bytes as the first.
  */
-final class TestCluster {
-    static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
+public final class TestCluster {
+    public static final long STEP_NS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long UNRESPONSIVE_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(600);
 
     private static final class Channel {
@@ -58,7 +59,7 @@ final class TestCluster {
         }
     }
 
-    final GroupLayout layout;
+    public final GroupLayout layout;
     private final Exchange exchange;
     private final AllocationPolicy policy = AllocationPolicy.createDefault();
     private final OpeningAllocation opening;
@@ -68,7 +69,7 @@ final class TestCluster {
     private final List<String> secondOutput = new ArrayList<>();
     private final Channel[][] channels;
     private final int[] entryCounts;
-    long wallClockOffsetUs;
+    public long wallClockOffsetUs;
 
     private long nowNs;
     private long wallClockOffsetNs;
@@ -97,14 +98,14 @@ final class TestCluster {
     }
 
     /** Replaces the engines, which must not have traded yet, by ones whose open interest omits the carried positions. */
-    void dropOpenInterests() {
+    public void dropOpenInterests() {
         layout.listGroups(Role.ENGINE).forEach(group -> {
             groups.set(group, createEngine(layout.getIndexInRole(group), new Exchange(exchange.referenceData())));
             changeLeader(group);
         });
     }
 
-    void upgradeEngines(int sourceVersion) {
+    public void upgradeEngines(int sourceVersion) {
         layout.listGroups(Role.ENGINE).forEach(group -> {
             groups.get(group).onUpgrade(sourceVersion);
             changeLeader(group);
@@ -122,42 +123,42 @@ final class TestCluster {
                 (clientId, requestId, reason) -> assertThat(reason).isEqualTo(Reason.NONE));
     }
 
-    Gateway getGateway(int gateway) {
+    public Gateway getGateway(int gateway) {
         return (Gateway) groups.get(gateway);
     }
 
-    Engine getEngine(int engine) {
+    public Engine getEngine(int engine) {
         return (Engine) groups.get(layout.getEngineGroup(engine));
     }
 
     /** Applies {@code change} to both replicas of {@code shard}. */
-    void changeLedger(int shard, Consumer<Ledger> change) {
+    public void changeLedger(int shard, Consumer<Ledger> change) {
         change.accept(getLedger(shard));
         change.accept(secondReplicas.get(layout.getShardGroup(shard)));
     }
 
-    Ledger getLedger(int shard) {
+    public Ledger getLedger(int shard) {
         return (Ledger) groups.get(layout.getShardGroup(shard));
     }
 
-    long getSentCount(int source, int target) {
+    public long getSentCount(int source, int target) {
         return channels[source][target].sentCount;
     }
 
-    int getEntryCount(int group) {
+    public int getEntryCount(int group) {
         return entryCounts[group];
     }
 
-    void submitCommand(int group, byte[] command) {
+    public void submitCommand(int group, byte[] command) {
         applyEntry(group, machine -> machine.onCommand(new UnsafeBuffer(command), 0, command.length));
     }
 
-    void changeLeader(int group) {
+    public void changeLeader(int group) {
         applyEntry(group, StateMachine::onLeaderChange);
     }
 
     /** Unlike {@link #changeLeader}, the new leader knows that the log time omits nothing. */
-    void transferLeadership(int group) {
+    public void transferLeadership(int group) {
         applyEntry(group, machine -> {
             machine.limitOmittedTime(0);
             machine.onLeaderChange();
@@ -165,42 +166,42 @@ final class TestCluster {
     }
 
     /** Transfers the leadership. As in a real channel, the new leader restarts each timeout that has not expired. */
-    void transferLeadershipAndRestartTimeouts(int group) {
+    public void transferLeadershipAndRestartTimeouts(int group) {
         Arrays.stream(channels[group])
                 .filter(channel -> !channel.messages.isEmpty() && channel.isResponsive(nowNs))
                 .forEach(channel -> channel.unacknowledgedSinceNs = nowNs);
         transferLeadership(group);
     }
 
-    void cutChannel(int source, int target) {
+    public void cutChannel(int source, int target) {
         channels[source][target].isCut = source != target;
     }
 
-    void isolateGroup(int group) {
+    public void isolateGroup(int group) {
         for (int other = 0; other < channels.length; other++) {
             cutChannel(group, other);
             cutChannel(other, group);
         }
     }
 
-    void healChannels() {
+    public void healChannels() {
         Arrays.stream(channels).flatMap(Arrays::stream).forEach(channel -> channel.isCut = false);
     }
 
     /** Advances the clock while no group runs. */
-    void pauseFor(Duration duration) {
+    public void pauseFor(Duration duration) {
         nowNs += duration.toNanos();
     }
 
-    void shiftWallClock(Duration offset) {
+    public void shiftWallClock(Duration offset) {
         wallClockOffsetNs += offset.toNanos();
     }
 
-    void shiftWallClock(int group, long skewUs) {
+    public void shiftWallClock(int group, long skewUs) {
         skewsUsByGroup.merge(group, skewUs, Long::sum);
     }
 
-    void runFor(Duration duration) {
+    public void runFor(Duration duration) {
         long endNs = nowNs + duration.toNanos();
         while (nowNs < endNs) {
             if (!runStep()) {
@@ -214,7 +215,7 @@ final class TestCluster {
     }
 
     /** Returns whether any group applied an entry. A message sent in one step arrives in the next. */
-    boolean runStep() {
+    public boolean runStep() {
         nowNs += STEP_NS;
         List<List<Consumer<StateMachine>>> inputs =
                 IntStream.range(0, groups.size()).mapToObj(this::takeInput).toList();
@@ -230,7 +231,7 @@ final class TestCluster {
     }
 
     /** Checks that both replicas of each shard have equal snapshots, and replaces the second from that snapshot. */
-    void restoreSecondReplicas() {
+    public void restoreSecondReplicas() {
         layout.listGroups(Role.LEDGER).forEach(group -> {
             byte[] snapshot = writeSnapshot(groups.get(group));
             Ledger restored = new Ledger(

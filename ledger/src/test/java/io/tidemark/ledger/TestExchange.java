@@ -2,9 +2,8 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.ledger.state.LedgerCounter;
+import io.tidemark.ledger.state.LedgerListener;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -29,6 +28,9 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceDataBuilder;
+import io.tidemark.reference.exchange.Exchange;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,9 +40,9 @@ import java.util.Map;
 import org.agrona.DirectBuffer;
 
 /** The clients of a {@link TestCluster} with two shards. Money is in cents, and prices are decimal text. */
-final class TestExchange {
+public final class TestExchange {
     /** Longer than any exchange of messages that involves no unreachable group. */
-    static final Duration QUIESCENCE_DELAY = Duration.ofMillis(400);
+    public static final Duration QUIESCENCE_DELAY = Duration.ofMillis(400);
 
     private static final long CLIENT_ID = 1;
 
@@ -55,23 +57,23 @@ final class TestExchange {
             long price,
             Reason reason) {}
 
-    record TransferOutcome(int member, long transferId, TransferType type, long amount, Reason reason) {}
+    public record TransferOutcome(int member, long transferId, TransferType type, long amount, Reason reason) {}
 
-    record Fence(int gateway, int epoch, boolean isTimeout) {}
+    public record Fence(int gateway, int epoch, boolean isTimeout) {}
 
-    final TestCluster cluster;
-    final List<Fence> fences = new ArrayList<>();
+    public final TestCluster cluster;
+    public final List<Fence> fences = new ArrayList<>();
     final List<Event> events = new ArrayList<>();
-    final List<TransferOutcome> transferOutcomes = new ArrayList<>();
+    public final List<TransferOutcome> transferOutcomes = new ArrayList<>();
     private final Map<Integer, Long> requestCountsByGroup = new HashMap<>();
     private long orderCount;
     private int commandCount;
 
-    TestExchange(Exchange exchange) {
+    public TestExchange(Exchange exchange) {
         this(exchange, /* shardCount= */ 2);
     }
 
-    TestExchange(Exchange exchange, int shardCount) {
+    public TestExchange(Exchange exchange, int shardCount) {
         ReferenceData data = exchange.referenceData();
         cluster = new TestCluster(
                 exchange,
@@ -95,7 +97,7 @@ final class TestExchange {
      * and needs 100.00 of margin. Member SMALL (shard 0) has 1,000.00, with accounts S0 and S1 on gateways 0 and 1.
      * Member LARGE (shard 1) has account L on gateway 2. S0 and L form group G (shard 0).
      */
-    static ReferenceDataBuilder createReferenceData() {
+    public static ReferenceDataBuilder createReferenceData() {
         return ReferenceData.builder()
                 .addProduct("X", "0.1", "20", 1_000, 1_000)
                 .addContract("X1", "X", 0, "10", "0.0625", "100", "50", "150", "0", 1)
@@ -107,16 +109,16 @@ final class TestExchange {
                 .addAccount("L", "LARGE", 2, "G");
     }
 
-    static TestExchange createDefault() {
+    public static TestExchange createDefault() {
         return new TestExchange(new Exchange(createReferenceData().build()));
     }
 
-    ReferenceData getReferenceData() {
+    public ReferenceData getReferenceData() {
         return cluster.getLedger(0).getReferenceData();
     }
 
     /** Sends a day order and returns its id, without running the cluster. */
-    long sendOrder(String accountName, String contract, Side side, Effect effect, long quantity, String price) {
+    public long sendOrder(String accountName, String contract, Side side, Effect effect, long quantity, String price) {
         int account = getReferenceData().requireAccount(accountName);
         sendRequest(
                 getReferenceData().getAccountGateway(account),
@@ -133,14 +135,14 @@ final class TestExchange {
         return orderCount;
     }
 
-    long placeBuyOrder(String account, long quantity, String price) {
+    public long placeBuyOrder(String account, long quantity, String price) {
         long orderId = sendOrder(account, "X1", Side.BUY, Effect.OPEN, quantity, price);
         cluster.runFor(QUIESCENCE_DELAY);
         return orderId;
     }
 
     /** Trades with account L. */
-    void executeTrade(String account, String contract, Side side, long quantity, String price) {
+    public void executeTrade(String account, String contract, Side side, long quantity, String price) {
         sendOrder("L", contract, side == Side.BUY ? Side.SELL : Side.BUY, Effect.AUTO, quantity, price);
         cluster.runFor(QUIESCENCE_DELAY);
         long orderId = sendOrder(account, contract, side, Effect.AUTO, quantity, price);
@@ -149,7 +151,7 @@ final class TestExchange {
     }
 
     /** Returns the type and the reason of the order's latest event. */
-    String getStatus(long orderId) {
+    public String getStatus(long orderId) {
         Event event = events.stream()
                 .filter(candidate -> candidate.orderId() == orderId)
                 .reduce((first, second) -> second)
@@ -157,7 +159,7 @@ final class TestExchange {
         return (Codes.getCode(event.type()) + " " + Codes.getCode(event.reason())).strip();
     }
 
-    void sendMark(String contractName, String price) {
+    public void sendMark(String contractName, String price) {
         int contract = getReferenceData().requireContract(contractName);
         sendRequest(
                 cluster.layout.getEngineGroup(
@@ -169,12 +171,12 @@ final class TestExchange {
                                 .allowOutsideLimits(Flag.TRUE)));
     }
 
-    void setMark(String contract, String price) {
+    public void setMark(String contract, String price) {
         sendMark(contract, price);
         cluster.runFor(QUIESCENCE_DELAY);
     }
 
-    void sendTransfer(int member, long transferId, TransferType type, long amount) {
+    public void sendTransfer(int member, long transferId, TransferType type, long amount) {
         cluster.submitCommand(
                 cluster.layout.getShardGroup(Math.floorMod(member, 2)),
                 Messages.encode(
@@ -187,38 +189,38 @@ final class TestExchange {
     }
 
     /** Returns the command's key, without running the cluster. */
-    String sendCommand(Command command) {
+    public String sendCommand(Command command) {
         String key = "command-" + ++commandCount;
         sendCommand(new LedgerRequest.Submit(key, command));
         return key;
     }
 
-    void sendCommand(LedgerRequest.Submit request) {
+    public void sendCommand(LedgerRequest.Submit request) {
         cluster.submitCommand(cluster.layout.getShardGroup(0), AdminCodec.encodeLoggedCommand("operator", request));
     }
 
-    Change executeCommand(Command command) {
+    public Change executeCommand(Command command) {
         String key = sendCommand(command);
         cluster.runFor(QUIESCENCE_DELAY);
         return getChange(key);
     }
 
-    Change getChange(String key) {
+    public Change getChange(String key) {
         return cluster.getLedger(0).getChange(key);
     }
 
-    LedgerFunds getFunds(String member) {
+    public LedgerFunds getFunds(String member) {
         return getOwner(member)
                 .listFunds(new LedgerRequest.ListFunds(member, Page.Cursor.START))
                 .rows()
                 .get(0);
     }
 
-    Statement getStatement(String member, int tradingDay) {
+    public Statement getStatement(String member, int tradingDay) {
         return getOwner(member).getStatement(new LedgerRequest.GetStatement(member, tradingDay));
     }
 
-    long getCounter(int shard, LedgerCounter counter) {
+    public long getCounter(int shard, LedgerCounter counter) {
         return cluster.getLedger(shard).getCounters().getValue(Codes.getCode(counter));
     }
 

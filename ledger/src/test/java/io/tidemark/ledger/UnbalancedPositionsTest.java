@@ -2,12 +2,12 @@ package io.tidemark.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.CarriedPositions;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.CarriedPositions;
+import io.tidemark.reference.exchange.Exchange;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

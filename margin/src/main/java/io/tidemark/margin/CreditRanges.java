@@ -1,9 +1,13 @@
 package io.tidemark.margin;
 
-import static io.tidemark.margin.MarginMath.capCents;
-import static io.tidemark.margin.MarginMath.multiplySaturated;
+import static io.tidemark.reference.model.MarginMath.capCents;
+import static io.tidemark.reference.model.MarginMath.multiplySaturated;
 
 import io.tidemark.protocol.Money;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.PortfolioTerms;
+import io.tidemark.reference.model.Spread;
 import java.util.Arrays;
 
 /**

@@ -1,5 +1,9 @@
 package io.tidemark.margin;
 
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.PortfolioTerms;
+
 /**
  * Selects products of one account whose positions can offset each other: one product, and those that spreads link to it
  * through positions of opposite sides. The margin of a group does not depend on any other group. Not thread-safe.

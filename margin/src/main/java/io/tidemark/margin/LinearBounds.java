@@ -1,7 +1,11 @@
 package io.tidemark.margin;
 
-import static io.tidemark.margin.MarginMath.capCents;
+import static io.tidemark.reference.model.MarginMath.capCents;
 
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.PortfolioTerms;
+import io.tidemark.reference.model.Spread;
 import java.util.Arrays;
 
 /**

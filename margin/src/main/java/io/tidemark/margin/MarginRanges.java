@@ -1,6 +1,8 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.MarginMath;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

@@ -1,6 +1,8 @@
 package io.tidemark.margin;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.MarginTerms;
 
 /** The loss against the mark that an order has to secure. The rules are in docs/formats.md. Amounts are cents per lot. */
 public final class OffMarketLoss {

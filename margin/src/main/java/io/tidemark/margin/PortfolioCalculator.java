@@ -1,5 +1,10 @@
 package io.tidemark.margin;
 
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.PortfolioTerms;
+
 /**
  * Holds the current marks and computes an account's portfolio requirement and profit at them, exactly and without
  * allocating. The formulas are in docs/formats.md. Not thread-safe.
@@ -36,7 +41,7 @@ public final class PortfolioCalculator {
         }
     }
 
-    /** Sets a mark. The caller checks an operator's price with {@link Contract#isValidMark}. */
+    /** Sets a mark. The caller checks an operator's price with {@code Contract.isValidMark}. */
     public void setMark(int contract, long price) {
         marks[contract] = price;
         long lotMargin = referenceData.computeLotMargin(contract, price);

@@ -1,5 +1,7 @@
 package io.tidemark.margin;
 
+import io.tidemark.reference.model.MarginMath;
+
 /**
  * An account's lots in one product, and the ranges by which fills can change them. Its methods bound the credit that the fills remove,
  * at the same margins before and after them. Amounts are cents, and units are weighted lots.

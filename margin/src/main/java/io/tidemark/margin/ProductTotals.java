@@ -1,5 +1,8 @@
 package io.tidemark.margin;
 
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.PortfolioTerms;
+import io.tidemark.reference.model.Spread;
 import java.util.Arrays;
 
 /**

@@ -1,5 +1,8 @@
 package io.tidemark.margin;
 
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Spread;
+
 /**
  * The most credit that a sequence of spreads can lose if one unit enlarges or reduces a product's delta, in the smooth requirement of
  * {@link CloseBounds}. Not thread-safe.

@@ -1,2 +1,2 @@
-/** Reference data, money and the margin formulas. */
+/** The margin formulas. */
 package io.tidemark.margin;

@@ -3,6 +3,11 @@ package io.tidemark.margin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Prices;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.Product;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;

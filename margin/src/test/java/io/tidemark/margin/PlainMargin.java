@@ -1,5 +1,8 @@
 package io.tidemark.margin;
 
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.Spread;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;

@@ -4,6 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.Money;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceDataBuilder;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.Product;
+import io.tidemark.reference.model.Spread;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;

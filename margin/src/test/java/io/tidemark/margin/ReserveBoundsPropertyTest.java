@@ -3,6 +3,9 @@ package io.tidemark.margin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Prices;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceDataBuilder;
+import io.tidemark.reference.exchange.PositionStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,7 +3,7 @@ package io.tidemark.replication;
 import io.tidemark.protocol.base.MessageSink;
 import org.agrona.DirectBuffer;
 
-/** A {@link StateMachine} whose leader tells other groups of some commands before those are committed. */
+/** A {@code StateMachine} whose leader tells other groups of some commands before those are committed. */
 public interface CommandForwarder {
 
     /**

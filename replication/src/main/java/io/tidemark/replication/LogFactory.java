@@ -1,6 +1,7 @@
 package io.tidemark.replication;
 
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.replication.log.raft.RaftLog;
 

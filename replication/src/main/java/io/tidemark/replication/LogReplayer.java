@@ -1,9 +1,12 @@
 package io.tidemark.replication;
 
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.PredecessorFactory;
 import io.tidemark.replication.entry.ReplicatedState;
+import io.tidemark.replication.entry.StateMachine;
+import io.tidemark.replication.log.file.RecordBatch;
 import io.tidemark.replication.log.store.CommittedLogReader;
-import io.tidemark.replication.log.store.RecordBatch;
 import java.io.IOException;
 import java.util.function.Function;
 

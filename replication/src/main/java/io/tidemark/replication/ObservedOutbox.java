@@ -1,6 +1,7 @@
 package io.tidemark.replication;
 
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.replication.channel.Outbox;
 import org.agrona.DirectBuffer;
 
 /** Passes every sent message to {@code observer} as well. */

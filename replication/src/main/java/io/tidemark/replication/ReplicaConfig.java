@@ -1,11 +1,11 @@
 package io.tidemark.replication;
 
-import io.tidemark.replication.channel.ChannelConfig;
+import io.tidemark.replication.channel.packet.ChannelConfig;
 
 /**
  * The settings of one {@link Replica}.
  *
- * @param node this node's number, see {@link ReplicaIds}
+ * @param node this node's number, see {@code ReplicaIds}
  * @param maxPendingCommandBytes the size of the commands waiting for an entry at which back pressure starts
  * @param maxEntryInputBytes an entry takes no more input, unless that is one record. An apply cannot be interrupted, so this
  *     bounds how long a backlog delays the other replicas of the event loop (journal/commit-path.md)

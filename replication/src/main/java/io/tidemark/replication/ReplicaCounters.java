@@ -1,6 +1,6 @@
 package io.tidemark.replication;
 
-import io.tidemark.replication.channel.ChannelCounters;
+import io.tidemark.replication.channel.packet.ChannelCounters;
 
 /**
  * A replica's figures for monitoring. Totals count from the start of the process.

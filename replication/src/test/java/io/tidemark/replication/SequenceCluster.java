@@ -12,14 +12,14 @@ import java.util.function.UnaryOperator;
 import org.agrona.DirectBuffer;
 
 /** A running simulated cluster of {@link SequenceMachine}s. */
-final class SequenceCluster {
-    final SimulatedCluster<SequenceMachine> simulation;
+public final class SequenceCluster {
+    public final SimulatedCluster<SequenceMachine> simulation;
 
-    SequenceCluster(UnaryOperator<ReplicaConfig> configure) {
+    public SequenceCluster(UnaryOperator<ReplicaConfig> configure) {
         this(1, configure);
     }
 
-    SequenceCluster(long seed, UnaryOperator<ReplicaConfig> configure) {
+    public SequenceCluster(long seed, UnaryOperator<ReplicaConfig> configure) {
         LogFactory logFactory = LogFactory.fromConfig(LogConfig.builder()
                 .setRetentionBytes(1 << 20)
                 .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
@@ -35,16 +35,16 @@ final class SequenceCluster {
         runForMs(3000);
     }
 
-    SimulatedNode<SequenceMachine> waitForLeader(int group) {
+    public SimulatedNode<SequenceMachine> waitForLeader(int group) {
         waitUntil(() -> simulation.findLeader(group).isPresent(), 10_000);
         return simulation.findLeader(group).orElseThrow();
     }
 
-    SequenceMachine getMachine(int group) {
+    public SequenceMachine getMachine(int group) {
         return waitForLeader(group).getReplica().getStateMachine();
     }
 
-    ReplicaCounters getCounters(int group) {
+    public ReplicaCounters getCounters(int group) {
         return waitForLeader(group).getReplica().getCounters();
     }
 
@@ -54,15 +54,15 @@ final class SequenceCluster {
         return leader.isPresent() && leader.get().getReplica().submit(command, 0, command.capacity());
     }
 
-    void sendMessages(int sourceGroup, int destinationGroup, int messageCount, int messageLength) {
+    public void sendMessages(int sourceGroup, int destinationGroup, int messageCount, int messageLength) {
         submitCommand(sourceGroup, SequenceMachine.createSendCommand(destinationGroup, messageCount, messageLength));
     }
 
-    void runForMs(long durationMs) {
+    public void runForMs(long durationMs) {
         simulation.getScheduler().runFor(MILLISECONDS.toNanos(durationMs));
     }
 
-    void waitUntil(BooleanSupplier condition, long timeoutMs) {
+    public void waitUntil(BooleanSupplier condition, long timeoutMs) {
         assertThat(simulation.getScheduler().runUntil(condition, MILLISECONDS.toNanos(timeoutMs)))
                 .as("condition holds within %d ms", timeoutMs)
                 .isTrue();

@@ -1,6 +1,8 @@
 package io.tidemark.replication;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -8,24 +10,24 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Sends numbered messages on command, and fails on a gap or a duplicate among those that it receives. */
-final class SequenceMachine implements StateMachine {
-    static final int GROUP_COUNT = 3;
+public final class SequenceMachine implements StateMachine {
+    public static final int GROUP_COUNT = 3;
     private static final int TIMER = -1;
 
-    final Outbox outbox;
-    final long[] sentCounts = new long[GROUP_COUNT];
-    final long[] receivedCounts = new long[GROUP_COUNT];
-    long historyHash;
+    public final Outbox outbox;
+    public final long[] sentCounts = new long[GROUP_COUNT];
+    public final long[] receivedCounts = new long[GROUP_COUNT];
+    public long historyHash;
     long expiredTimerCount;
     private final UnsafeBuffer message = new UnsafeBuffer(new byte[Outbox.MAX_MESSAGE_LENGTH]);
     private long logTimeNs;
     private long deadlineNs = NO_DEADLINE;
 
-    SequenceMachine(Outbox outbox) {
+    public SequenceMachine(Outbox outbox) {
         this.outbox = outbox;
     }
 
-    static DirectBuffer createSendCommand(int group, int messageCount, int messageLength) {
+    public static DirectBuffer createSendCommand(int group, int messageCount, int messageLength) {
         var command = new UnsafeBuffer(new byte[12]);
         command.putInt(0, group);
         command.putInt(4, messageCount);

@@ -1,7 +1,7 @@
 package io.tidemark.server;
 
-import io.tidemark.server.config.AddressProbe;
-import io.tidemark.server.config.CurrentAddresses;
+import io.tidemark.server.config.address.AddressProbe;
+import io.tidemark.server.config.address.CurrentAddresses;
 import io.tidemark.server.loop.Worker;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;

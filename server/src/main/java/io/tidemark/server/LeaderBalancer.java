@@ -1,6 +1,6 @@
 package io.tidemark.server;
 
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.loop.Poller;
 import java.util.Arrays;

@@ -2,20 +2,20 @@ package io.tidemark.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.escrow.OpeningAllocation;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.replication.LogFactory;
-import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.ReplicaConfig;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.server.config.ReplicaDefinition;
-import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
-import io.tidemark.server.config.Tuning;
+import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.session.ServiceContext;
 import io.tidemark.upgrade.PreviousReleases;

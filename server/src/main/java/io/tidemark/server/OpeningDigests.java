@@ -3,9 +3,10 @@ package io.tidemark.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.server.config.ReplicaDefinition;
-import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.directory.DataDirectoryLock;
 import io.tidemark.upgrade.FrozenRelease;
 import java.io.IOException;
 import java.io.OutputStream;

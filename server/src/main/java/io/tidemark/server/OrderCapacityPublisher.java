@@ -2,15 +2,15 @@ package io.tidemark.server;
 
 import io.tidemark.replication.Replica;
 import io.tidemark.server.loop.Poller;
-import io.tidemark.server.session.Capacity;
 import io.tidemark.server.session.RoleService;
+import io.tidemark.server.session.admission.Capacity;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Logs the capacity that fits the memory of all replicas of a group, so that they reject and evict alike. */
-final class OrderCapacityPublisher implements Poller {
+public final class OrderCapacityPublisher implements Poller {
     private static final long ANNOUNCEMENT_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final RoleService service;
@@ -20,7 +20,7 @@ final class OrderCapacityPublisher implements Poller {
     private long publishedTerm = -1;
     private @Nullable Capacity publishedCapacity;
 
-    OrderCapacityPublisher(RoleService service, Supplier<Capacity> capacitySource) {
+    public OrderCapacityPublisher(RoleService service, Supplier<Capacity> capacitySource) {
         this.service = service;
         this.capacitySource = capacitySource;
     }

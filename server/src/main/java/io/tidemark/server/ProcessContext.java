@@ -1,13 +1,15 @@
 package io.tidemark.server;
 
-import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.margin.Exchange;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.replication.LogReplayer;
-import io.tidemark.server.api.ApiContext;
-import io.tidemark.server.config.CurrentAddresses;
+import io.tidemark.server.api.call.ApiContext;
+import io.tidemark.server.budget.MemoryBudget;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.RevocationFile;
+import io.tidemark.server.config.address.CurrentAddresses;
+import io.tidemark.server.directory.RestoreRequirement;
 import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.http.HttpQuotas;
 import io.tidemark.server.loop.FairExecutor;

@@ -1,10 +1,11 @@
 package io.tidemark.server;
 
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.directory.RestoreGuard;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.WaitStrategy;

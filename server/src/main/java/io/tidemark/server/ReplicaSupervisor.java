@@ -1,12 +1,14 @@
 package io.tidemark.server;
 
 import io.tidemark.protocol.net.FramedConnection;
-import io.tidemark.replication.LostEntriesException;
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.LostEntriesException;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ReplicaDefinition;
+import io.tidemark.server.connection.CredentialsReloader;
+import io.tidemark.server.directory.LogOwnerFile;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;

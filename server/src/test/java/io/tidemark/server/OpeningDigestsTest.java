@@ -7,6 +7,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.server.config.PlacedTopologies;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.directory.DataDirectoryLock;
 import io.tidemark.upgrade.FrozenRelease;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LogonDecoder;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;

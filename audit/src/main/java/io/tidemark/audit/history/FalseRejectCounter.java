@@ -1,12 +1,16 @@
 package io.tidemark.audit.history;
 
+import io.tidemark.audit.ideal.IdealExchange;
+import io.tidemark.audit.ideal.IdealMarks;
+import io.tidemark.audit.ideal.IdealOrder;
+import io.tidemark.audit.ideal.RejectReview;
 import io.tidemark.audit.promise.Tasks;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayDeque;
@@ -153,8 +157,8 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
         this(exchange, /* maxCopyBytes= */ Runtime.getRuntime().maxMemory() / 8);
     }
 
-    /** {@code maxCopyBytes} limits the memory of the {@link DeferredReserves}, and has no effect on the report. */
-    FalseRejectCounter(Exchange exchange, long maxCopyBytes) {
+    /** {@code maxCopyBytes} limits the memory of the {@code DeferredReserves}, and has no effect on the report. */
+    public FalseRejectCounter(Exchange exchange, long maxCopyBytes) {
         referenceData = exchange.referenceData();
         ideal = new IdealExchange(exchange, maxCopyBytes);
         marks = new IdealMarks(exchange, ideal);
@@ -228,7 +232,7 @@ public final class FalseRejectCounter implements Consumer<HistoryRow> {
                 Optional.ofNullable(firstUnavailableDepositReject)));
     }
 
-    long getReserveComputationCount() {
+    public long getReserveComputationCount() {
         return ideal.getReserveComputationCount();
     }
 

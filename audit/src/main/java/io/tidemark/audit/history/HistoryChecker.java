@@ -2,6 +2,7 @@ package io.tidemark.audit.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.audit.ideal.IdealMarks;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
@@ -10,11 +11,11 @@ import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.TrackedOrder;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;

@@ -9,7 +9,7 @@ import io.tidemark.protocol.wire.PollAgesDecoder;
 import io.tidemark.protocol.wire.PollDecoder;
 import io.tidemark.protocol.wire.PollResponseDecoder;
 import io.tidemark.protocol.wire.PriceProbeDecoder;
-import io.tidemark.replication.channel.MessageFrames;
+import io.tidemark.replication.channel.packet.MessageFrames;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;

@@ -2,13 +2,13 @@ package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 

@@ -1,18 +1,21 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.audit.log.state.ClusterDefinition;
+import io.tidemark.audit.log.state.HolderBalances;
+import io.tidemark.audit.log.state.LotCoverage;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.audit.promise.TrackedOrder;
 import io.tidemark.audit.promise.Violation;
-import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.gateway.LiveOrder;
-import io.tidemark.margin.Product;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceUpdate;
+import io.tidemark.gateway.query.LiveOrder;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.model.Product;
 import io.tidemark.workload.history.HistoryType;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,9 +1,10 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.audit.log.state.ClusterDefinition;
 import io.tidemark.replication.ObservedOutbox;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

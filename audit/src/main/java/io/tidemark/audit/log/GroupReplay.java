@@ -2,12 +2,12 @@ package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
-import io.tidemark.replication.PredecessorFactory;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.entry.PredecessorFactory;
 import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.replication.log.file.RecordBatch;
 import io.tidemark.replication.log.store.CommittedLogReader;
-import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.server.config.ReplicaDefinition;
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutputStream;

@@ -2,7 +2,7 @@ package io.tidemark.audit.log;
 
 import io.tidemark.audit.promise.Tasks;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.PredecessorFactory;
+import io.tidemark.replication.entry.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import java.io.UncheckedIOException;
 import java.util.List;

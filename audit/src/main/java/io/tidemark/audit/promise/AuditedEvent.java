@@ -1,12 +1,12 @@
 package io.tidemark.audit.promise;
 
-import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 

@@ -1,8 +1,8 @@
 package io.tidemark.audit.promise;
 
-import io.tidemark.escrow.ResourceIds;
-import io.tidemark.margin.Contract;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Contract;
 import org.agrona.collections.LongLongConsumer;
 
 /** Finds the position limits that a lot counts toward. */

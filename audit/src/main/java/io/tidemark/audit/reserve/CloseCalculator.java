@@ -3,13 +3,13 @@ package io.tidemark.audit.reserve;
 import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
 import io.tidemark.margin.HedgeGroup;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ProductTotals;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Money;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
 
 /**
  * Computes how far an account's live orders can raise its requirement and losses beyond their own freezes, given that any of them may fill

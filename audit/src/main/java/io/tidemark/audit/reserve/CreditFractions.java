@@ -1,8 +1,8 @@
 package io.tidemark.audit.reserve;
 
-import io.tidemark.margin.Bounds;
 import io.tidemark.margin.ProductTotals;
-import io.tidemark.margin.Spread;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Spread;
 
 /**
  * Bounds from below the fraction of each product's scan that spreads credit, if the product's delta can be anywhere in an interval.

@@ -2,15 +2,15 @@ package io.tidemark.audit.reserve;
 
 import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
-import io.tidemark.margin.Bounds;
 import io.tidemark.margin.HedgeGroup;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PortfolioTerms;
-import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ProductTotals;
-import io.tidemark.margin.Spread;
 import io.tidemark.margin.SpreadLosses;
 import io.tidemark.protocol.Money;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.PortfolioTerms;
+import io.tidemark.reference.model.Spread;
 import java.util.Arrays;
 
 /**

@@ -1,6 +1,6 @@
 package io.tidemark.audit.reserve;
 
-import io.tidemark.margin.PositionStore;
+import io.tidemark.reference.exchange.PositionStore;
 
 /**
  * The live orders of accounts, as a {@link CloseCalculator} reads them.

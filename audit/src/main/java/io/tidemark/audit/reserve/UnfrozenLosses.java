@@ -1,9 +1,9 @@
 package io.tidemark.audit.reserve;
 
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.reference.model.MarginMath;
 import java.util.Arrays;
 
 /**

@@ -3,11 +3,11 @@ package io.tidemark.audit.reserve;
 import static io.tidemark.margin.HedgeGroup.NO_ENTRY;
 
 import io.tidemark.margin.HedgeGroup;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PortfolioTerms;
-import io.tidemark.margin.PositionStore;
 import io.tidemark.margin.ProductTotals;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
+import io.tidemark.reference.model.PortfolioTerms;
 import java.util.Arrays;
 
 /**

@@ -4,14 +4,14 @@ import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.audit.promise.AuditedPromise;
-import io.tidemark.margin.CarriedPositions;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceDataBuilder;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceDataBuilder;
+import io.tidemark.reference.exchange.CarriedPositions;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.workload.history.HistoryType;
 import java.util.List;
 import java.util.stream.IntStream;

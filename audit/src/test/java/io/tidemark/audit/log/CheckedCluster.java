@@ -1,8 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
@@ -11,8 +9,10 @@ import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

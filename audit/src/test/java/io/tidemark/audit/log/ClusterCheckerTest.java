@@ -5,9 +5,10 @@ import static io.tidemark.audit.log.CheckedCluster.LEDGER;
 import static io.tidemark.audit.promise.ViolationAssertions.assertViolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.audit.log.state.CashBook;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.AuditedPromise;
-import io.tidemark.escrow.ResourceIds;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;

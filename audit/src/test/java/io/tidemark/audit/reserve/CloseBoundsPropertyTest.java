@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.margin.HedgeGroup;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.ReferenceData;
-import io.tidemark.margin.ReferenceDataBuilder;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceDataBuilder;
+import io.tidemark.reference.exchange.PositionStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks.bulk;
 
-import io.tidemark.margin.Bounds;
+import io.tidemark.reference.model.Bounds;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;

@@ -4,8 +4,6 @@ import static io.tidemark.benchmarks.bulk.TimedExchange.LAYOUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
@@ -21,6 +19,8 @@ import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.simulation.SimulatedRequest;
 import java.util.ArrayList;
 import java.util.HashMap;

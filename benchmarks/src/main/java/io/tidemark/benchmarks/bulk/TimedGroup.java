@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks.bulk;
 
-import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.entry.StateMachine;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;

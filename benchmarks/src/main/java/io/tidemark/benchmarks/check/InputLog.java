@@ -1,11 +1,11 @@
 package io.tidemark.benchmarks.check;
 
 import io.tidemark.protocol.HeapBuffer;
-import io.tidemark.replication.StateMachine;
-import io.tidemark.replication.channel.MessageFrames;
+import io.tidemark.replication.channel.packet.MessageFrames;
 import io.tidemark.replication.entry.InputCursor;
 import io.tidemark.replication.entry.PendingRecords;
 import io.tidemark.replication.entry.ReplicatedState;
+import io.tidemark.replication.entry.StateMachine;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package io.tidemark.benchmarks.check;
 
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.simulation.TapeRequests;
-import io.tidemark.workload.generate.Workload;
+import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.tape.Tape;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package io.tidemark.benchmarks.check;
 
 import io.tidemark.protocol.base.MessageSink;
-import io.tidemark.replication.Outbox;
+import io.tidemark.replication.channel.Outbox;
 import org.agrona.DirectBuffer;
 
 /** An outbox whose destinations always keep up. */

@@ -1,16 +1,16 @@
 package io.tidemark.benchmarks.check;
 
 import io.tidemark.engine.Engine;
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.gateway.GatewayListener;
+import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.ledger.Ledger;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.StateMachine;
 
 /** Creates the production state machines of a full-size exchange. */
 final class StateMachineFactory {

@@ -1,17 +1,17 @@
 package io.tidemark.benchmarks.failover;
 
-import io.tidemark.cli.CommandFailedException;
 import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.cli.io.CommandFailedException;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
 import io.tidemark.client.core.ClientConfig;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Duration;

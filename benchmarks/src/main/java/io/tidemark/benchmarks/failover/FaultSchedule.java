@@ -1,16 +1,16 @@
 package io.tidemark.benchmarks.failover;
 
 import io.tidemark.benchmarks.load.LoadRun;
-import io.tidemark.cli.CommandFailedException;
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.cli.io.CommandFailedException;
 import io.tidemark.client.core.NodeProbe;
 import io.tidemark.client.core.NodeStatus;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.simulation.process.Signals;
-import io.tidemark.workload.replay.LatencyKind;
-import io.tidemark.workload.replay.ReplayReport;
+import io.tidemark.workload.replay.report.LatencyKind;
+import io.tidemark.workload.replay.report.ReplayReport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package io.tidemark.benchmarks.load;
 
 import io.tidemark.cli.WorkloadArguments;
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.csv.ExchangeReader;
-import io.tidemark.workload.generate.Workload;
+import io.tidemark.margin.opening.ExchangeReader;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.tape.Tape;
 import io.tidemark.workload.tape.TapeReader;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.tidemark.benchmarks.load;
 
-import io.tidemark.cli.NewClusterOptions;
 import io.tidemark.cli.ReplaySchedule;
-import io.tidemark.margin.Exchange;
+import io.tidemark.cli.cluster.command.NewClusterOptions;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.server.config.ClusterPlan;
-import io.tidemark.workload.replay.ReplayOptions;
+import io.tidemark.workload.replay.driver.ReplayOptions;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,15 +1,15 @@
 package io.tidemark.benchmarks.load;
 
 import io.tidemark.audit.promise.Tasks;
-import io.tidemark.escrow.OpeningAllocation;
+import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.gateway.GatewayListener;
-import io.tidemark.margin.Exchange;
+import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.replication.LogReplayer;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.Topology;

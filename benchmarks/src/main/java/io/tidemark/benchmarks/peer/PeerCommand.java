@@ -2,7 +2,7 @@ package io.tidemark.benchmarks.peer;
 
 import io.tidemark.benchmarks.reference.OrderSource;
 import io.tidemark.benchmarks.reference.ReferenceCommand;
-import io.tidemark.workload.replay.ReplayTarget;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import java.io.File;
 import java.net.URI;
 import java.net.URL;

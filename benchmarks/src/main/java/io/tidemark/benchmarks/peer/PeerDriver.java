@@ -8,7 +8,7 @@ import io.aeron.logbuffer.BufferClaim;
 import io.tidemark.benchmarks.reference.OrderSource;
 import io.tidemark.benchmarks.reference.Placement;
 import io.tidemark.benchmarks.reference.Reservation;
-import io.tidemark.workload.replay.ReplayTarget;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.agrona.CloseHelper;

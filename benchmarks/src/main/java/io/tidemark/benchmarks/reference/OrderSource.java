@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks.reference;
 
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.workload.tape.Action;
 import io.tidemark.workload.tape.Tape;
 import java.util.Arrays;

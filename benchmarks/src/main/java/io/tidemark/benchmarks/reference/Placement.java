@@ -1,7 +1,7 @@
 package io.tidemark.benchmarks.reference;
 
-import io.tidemark.margin.Bounds;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.replication.io.ReplicaIds;
 import java.util.List;
 import java.util.stream.IntStream;
 

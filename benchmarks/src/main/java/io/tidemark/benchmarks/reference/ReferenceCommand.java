@@ -1,17 +1,17 @@
 package io.tidemark.benchmarks.reference;
 
-import io.tidemark.cli.CommandFailedException;
 import io.tidemark.cli.ReplaySchedule;
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.csv.ExchangeReader;
+import io.tidemark.cli.io.CommandFailedException;
+import io.tidemark.margin.opening.ExchangeReader;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.workload.replay.LatencyDistribution;
-import io.tidemark.workload.replay.LatencyKind;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.workload.replay.Replay;
-import io.tidemark.workload.replay.ReplayOptions;
-import io.tidemark.workload.replay.ReplayReport;
-import io.tidemark.workload.replay.ReplayReport.Count;
-import io.tidemark.workload.replay.ReplayTarget;
+import io.tidemark.workload.replay.driver.ReplayOptions;
+import io.tidemark.workload.replay.driver.ReplayTarget;
+import io.tidemark.workload.replay.report.LatencyDistribution;
+import io.tidemark.workload.replay.report.LatencyKind;
+import io.tidemark.workload.replay.report.ReplayReport;
+import io.tidemark.workload.replay.report.ReplayReport.Count;
 import io.tidemark.workload.tape.TapeReader;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.tidemark.benchmarks.reference;
 
-import io.tidemark.workload.replay.ReplayTarget;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import java.io.IOException;
 
 /** Plays the new orders before {@code endTimeUs} against a reference system. */

@@ -1,7 +1,7 @@
 package io.tidemark.benchmarks.reference;
 
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.workload.replay.ReplayTarget;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

@@ -2,10 +2,10 @@ package io.tidemark.benchmarks.scenario;
 
 import io.tidemark.audit.history.FalseRejectReport;
 import io.tidemark.audit.history.RejectCounts;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.WorkloadOptions;
-import io.tidemark.workload.replay.LatencyKind;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import io.tidemark.workload.replay.Replay;
+import io.tidemark.workload.replay.report.LatencyKind;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;

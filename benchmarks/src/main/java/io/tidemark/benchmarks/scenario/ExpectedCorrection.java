@@ -2,11 +2,11 @@ package io.tidemark.benchmarks.scenario;
 
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.client.desk.MemberFigures;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.MarginMath;
 import io.tidemark.margin.PortfolioCalculator;
-import io.tidemark.margin.PositionStore;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
 import io.tidemark.workload.history.HistoryRow;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,11 +1,11 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.CreditChecks;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.Workload;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.Workload;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.tape.Tape;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.simulation.process.PartitionProxy;
 import io.tidemark.simulation.process.PartitionProxy.Partition;
 import java.util.Set;

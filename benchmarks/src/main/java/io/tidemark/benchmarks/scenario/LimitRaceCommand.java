@@ -1,8 +1,8 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.margin.LimitOverride;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.reference.model.LimitOverride;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import io.tidemark.workload.history.HistoryType;
 import io.tidemark.workload.replay.Replay;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.tidemark.benchmarks.scenario;
 
-import io.tidemark.escrow.LeaseTerms;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.escrow.policy.LeaseTerms;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.HashMap;

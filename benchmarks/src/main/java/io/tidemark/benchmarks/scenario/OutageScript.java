@@ -2,13 +2,13 @@ package io.tidemark.benchmarks.scenario;
 
 import static io.tidemark.benchmarks.scenario.GatewayOutage.GATEWAY;
 
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.workload.generate.Workload;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.workload.generate.WorkloadScript;
+import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;

@@ -2,17 +2,17 @@ package io.tidemark.benchmarks.scenario;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.Workload;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.workload.generate.WorkloadScript;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.Workload;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.tape.Tape;
 import java.io.IOException;

@@ -1,18 +1,18 @@
 package io.tidemark.benchmarks.scenario;
 
 import io.tidemark.client.desk.MemberFigures;
-import io.tidemark.margin.Bounds;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import io.tidemark.workload.history.HistoryType;
-import io.tidemark.workload.replay.LatencyDistribution;
-import io.tidemark.workload.replay.LatencyKind;
 import io.tidemark.workload.replay.Replay;
-import io.tidemark.workload.replay.ReplayReport;
+import io.tidemark.workload.replay.report.LatencyDistribution;
+import io.tidemark.workload.replay.report.LatencyKind;
+import io.tidemark.workload.replay.report.ReplayReport;
 import io.tidemark.workload.tape.Action;
 import io.tidemark.workload.tape.Tape;
 import java.io.IOException;

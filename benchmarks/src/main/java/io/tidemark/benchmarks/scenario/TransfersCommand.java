@@ -1,16 +1,16 @@
 package io.tidemark.benchmarks.scenario;
 
 import io.tidemark.client.desk.MemberFigures;
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.Member;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.Workload;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Member;
 import io.tidemark.workload.generate.WorkloadScript;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.Workload;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import io.tidemark.workload.replay.Replay;

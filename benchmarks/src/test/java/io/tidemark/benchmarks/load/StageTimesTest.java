@@ -3,12 +3,12 @@ package io.tidemark.benchmarks.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.Topology;
-import io.tidemark.server.config.Tuning;
+import io.tidemark.server.config.tuning.Tuning;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -2,7 +2,7 @@ package io.tidemark.benchmarks.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

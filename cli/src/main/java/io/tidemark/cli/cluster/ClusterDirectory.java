@@ -2,12 +2,12 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.NodeProbe;
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.ReplicaDefinition;

@@ -1,6 +1,6 @@
 package io.tidemark.cli.cluster;
 
-import io.tidemark.cli.CommandFailedException;
+import io.tidemark.cli.io.CommandFailedException;
 import io.tidemark.client.core.NodeProbe;
 import io.tidemark.client.core.NodeStatus;
 import io.tidemark.protocol.GroupLayout;
@@ -9,12 +9,12 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.Node;
-import io.tidemark.server.RestoreRequirement;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.ReplicaPlacement;
-import io.tidemark.server.config.TopologyEditor;
+import io.tidemark.server.config.edit.TopologyEditor;
+import io.tidemark.server.directory.RestoreRequirement;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.ConnectException;

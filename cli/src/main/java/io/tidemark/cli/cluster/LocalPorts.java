@@ -2,7 +2,7 @@ package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.ClusterPlan;
 import java.io.IOException;
 import java.net.BindException;

@@ -1,7 +1,7 @@
 package io.tidemark.cli.cluster;
 
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
@@ -24,7 +24,7 @@ public final class NodeJavaOptions {
 
     /** A compiler directive that limits the optimizing compiler to the loop of a correction. */
     private static final String LEDGER_DIRECTIVES = """
-            [{match: ["io/tidemark/margin/PortfolioCalculator.*", "io/tidemark/ledger/Revaluation.*"], c2: {Exclude: false, Enable: true}},
+            [{match: ["io/tidemark/margin/PortfolioCalculator.*", "io/tidemark/ledger/valuation/Revaluation.*"], c2: {Exclude: false, Enable: true}},
              {match: "*.*", c2: {Exclude: true}}]
             """;
 

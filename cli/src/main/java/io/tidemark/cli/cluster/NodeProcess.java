@@ -1,6 +1,5 @@
 package io.tidemark.cli.cluster;
 
-import io.tidemark.cli.Tidemark;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import java.io.File;
@@ -19,6 +18,8 @@ import java.util.stream.Stream;
 
 /** One process of a cluster on this machine, with its pid file and its log file. */
 public final class NodeProcess {
+    private static final String MAIN_CLASS_NAME = "io.tidemark.cli.Tidemark";
+
     private static final int LOG_TAIL_LINE_COUNT = 5;
     private static final long EXEC_POLL_INTERVAL_NS = 200_000;
     private static final int MAX_EXEC_POLL_COUNT = 5_000;
@@ -88,7 +89,7 @@ public final class NodeProcess {
         command.add("--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED");
         command.add("--enable-native-access=ALL-UNNAMED");
         command.addAll(extraJavaOptions);
-        command.add(Tidemark.class.getName());
+        command.add(MAIN_CLASS_NAME);
         command.addAll(listNodeArguments());
         command.addAll(nodeOptions);
 

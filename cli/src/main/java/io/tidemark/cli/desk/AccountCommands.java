@@ -1,5 +1,7 @@
 package io.tidemark.cli.desk;
 
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.admin.Command.NewAccount;
 import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
@@ -33,7 +35,7 @@ final class AccountCommands {
         String group;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.AccountsBody(List.of(new NewAccount(account, member, gateway, group)));
             sendChange(client, "POST", "/accounts", body);
         }
@@ -48,7 +50,7 @@ final class AccountCommands {
         Path file;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendChange(client, "POST", "/accounts", new ChangeRoutes.AccountsBody(DeskFiles.readAccounts(file)));
         }
     }

@@ -1,6 +1,7 @@
 package io.tidemark.cli.desk;
 
-import io.tidemark.margin.Bounds;
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
@@ -8,6 +9,7 @@ import io.tidemark.protocol.admin.Command.NewContract;
 import io.tidemark.protocol.admin.Command.NewProduct;
 import io.tidemark.protocol.admin.Command.NewSpread;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.api.ListingRoutes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -38,7 +40,7 @@ final class AddListingCommands {
         Path spreadsFile;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             if (productsFile == null && contractsFile == null && spreadsFile == null) {
                 throw new InvalidInputException("one of --products, --contracts and --spreads is required");
             }
@@ -87,7 +89,7 @@ final class AddListingCommands {
         Long maxOrderQuantity;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var row = new NewProduct(
                     product,
                     Arguments.parseDecimal("--margin-rate", marginRate, Bounds.RATE_SCALE),
@@ -145,7 +147,7 @@ final class AddListingCommands {
         String weight;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             JsonNode defaults = template == null ? null : readContract(client, template);
             var row = new NewContract(
                     contract,
@@ -216,7 +218,7 @@ final class AddListingCommands {
         String creditRate;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var row = new NewSpread(
                     productA, ratioA, productB, ratioB, Arguments.parseDecimal("RATE", creditRate, Bounds.RATE_SCALE));
             sendChange(client, "POST", "/listings", new ListingRoutes.ListingsBody(null, null, List.of(row)));

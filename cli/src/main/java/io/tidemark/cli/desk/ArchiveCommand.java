@@ -1,14 +1,16 @@
 package io.tidemark.cli.desk;
 
-import static io.tidemark.cli.desk.ApiClient.addParameter;
-import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static io.tidemark.cli.desk.api.ApiClient.addParameter;
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.margin.csv.ArchiveCsv;
-import io.tidemark.margin.csv.CsvWriter;
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ApiCommand;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.ArchivePage;
 import io.tidemark.protocol.admin.ArchiveQuery;
+import io.tidemark.reference.csv.ArchiveCsv;
+import io.tidemark.reference.csv.CsvWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -46,7 +48,7 @@ abstract class ArchiveCommand<T> extends ApiCommand {
     }
 
     @Override
-    final void runCommand(ApiClient client) throws IOException {
+    public final void runCommand(ApiClient client) throws IOException {
         ArchiveQuery<T> query = queryOf.apply(new ArchiveQuery.Selection(member, day, account, null));
         String path = addParameter(formatPath("members", member, spec.name(), day), "account", account);
         ArchivePage<T> page = AdminJson.readResult(client.readBytes(path), query);

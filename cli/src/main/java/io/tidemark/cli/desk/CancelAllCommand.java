@@ -1,5 +1,7 @@
 package io.tidemark.cli.desk;
 
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ApiCommand;
 import io.tidemark.server.api.CancelRoutes;
 import java.io.IOException;
 import java.util.UUID;
@@ -20,7 +22,7 @@ final class CancelAllCommand extends ApiCommand {
     String account;
 
     @Override
-    void runCommand(ApiClient client) throws IOException {
+    public void runCommand(ApiClient client) throws IOException {
         JsonNode result = client.sendChange(
                 "POST",
                 ApiClient.formatPath("members", member, "cancel-all"),

@@ -1,12 +1,14 @@
 package io.tidemark.cli.desk;
 
-import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
-import io.tidemark.margin.Bounds;
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +41,7 @@ final class ControlCommands {
         boolean movesWholeProduct;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.MarkBody(
                     Arguments.parseDecimal("PRICE", price, Prices.SCALE), allowsOutsideLimits, movesWholeProduct);
             sendChange(client, "PUT", formatPath("contracts", contract, "mark"), body);
@@ -55,7 +57,7 @@ final class ControlCommands {
         String rate;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.MarginRateBody(Arguments.parseDecimal("RATE", rate, Bounds.RATE_SCALE));
             sendChange(client, "PUT", formatPath("products", product, "margin-rate"), body);
         }
@@ -86,7 +88,7 @@ final class ControlCommands {
         boolean setsDefault;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             if (setsDefault == (name != null)) {
                 throw new InvalidInputException("exactly one of --for and --default is required");
             }
@@ -108,7 +110,7 @@ final class ControlCommands {
         long quantity;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.QuantityBody(quantity);
             sendChange(client, "PUT", formatPath("products", product, "max-order-quantity"), body);
         }
@@ -125,7 +127,7 @@ final class ControlCommands {
         boolean revokes;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendChange(
                     client,
                     "PUT",
@@ -146,7 +148,7 @@ final class ControlCommands {
         boolean releases;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.KillSwitchBody(!releases);
             sendChange(client, "PUT", formatPath("kill-switches", Codes.getCode(scope), name), body);
         }

@@ -1,10 +1,10 @@
 package io.tidemark.cli.desk;
 
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.csv.CsvReader;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.reference.csv.CsvReader;
+import io.tidemark.reference.model.Bounds;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,9 @@
 package io.tidemark.cli.desk;
 
-import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command.PriceLimits;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -38,7 +40,7 @@ final class ListingCommands {
     @Command(name = "halt", description = "Stop the trading of a product or the whole market. Cancels still work.")
     static final class Halt extends HaltCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             setHalt(client, /* isHalted= */ true);
         }
     }
@@ -46,7 +48,7 @@ final class ListingCommands {
     @Command(name = "resume", description = "End the halt of a product, or that of the whole market.")
     static final class Resume extends HaltCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             setHalt(client, /* isHalted= */ false);
         }
     }
@@ -73,7 +75,7 @@ final class ListingCommands {
         Path file;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendChange(client, "POST", "/price-limits", new ListingRoutes.PriceLimitsBody(listLimits()));
         }
 

@@ -1,12 +1,12 @@
 package io.tidemark.cli.desk;
 
-import io.tidemark.margin.Bounds;
-import io.tidemark.margin.ListingRows;
-import io.tidemark.margin.csv.CsvReader;
-import io.tidemark.margin.csv.ExchangeFile;
-import io.tidemark.margin.csv.ExchangeReader;
+import io.tidemark.margin.opening.ExchangeReader;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.reference.csv.CsvReader;
+import io.tidemark.reference.csv.ExchangeFile;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.ListingRows;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

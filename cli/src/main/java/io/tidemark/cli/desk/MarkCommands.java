@@ -1,7 +1,11 @@
 package io.tidemark.cli.desk;
 
-import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ApiCommand;
+import io.tidemark.cli.desk.api.ChangeCommand;
+import io.tidemark.cli.io.Table;
 import io.tidemark.server.api.MarkRoutes;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +23,7 @@ final class MarkCommands {
         String contract;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendChange(client, "POST", "/leads", new MarkRoutes.LeadBody(contract));
         }
     }
@@ -37,7 +41,7 @@ final class MarkCommands {
         long lots;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendChange(
                     client, "PUT", formatPath("products", product, "mark-volume"), new MarkRoutes.MarkVolumeBody(lots));
         }
@@ -50,7 +54,7 @@ final class MarkCommands {
         String product;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendChange(client, "POST", "/mark-confirmations", new MarkRoutes.ConfirmationBody(product));
         }
     }
@@ -58,7 +62,7 @@ final class MarkCommands {
     @Command(name = "leads", description = "Print each product's lead, and whether it is idle.")
     static final class ListLeads extends ApiCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             printRows(
                     client.readRows("/leads", Integer.MAX_VALUE),
                     new Table().addText("product", "lead", "designated", "idle").addNumbers("mark_volume"));

@@ -1,12 +1,17 @@
 package io.tidemark.cli.desk;
 
-import static io.tidemark.cli.desk.ApiClient.addParameter;
-import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static io.tidemark.cli.desk.api.ApiClient.addParameter;
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
-import io.tidemark.cli.CommandFailedException;
-import io.tidemark.margin.Bounds;
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ApiCommand;
+import io.tidemark.cli.desk.api.ChangeCommand;
+import io.tidemark.cli.desk.api.Repetitions;
+import io.tidemark.cli.io.CommandFailedException;
+import io.tidemark.cli.io.Table;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Page;
+import io.tidemark.reference.model.Bounds;
 import java.io.IOException;
 import java.net.URI;
 import java.util.LinkedHashSet;
@@ -31,7 +36,7 @@ final class ReportCommands {
         String member;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             JsonNode credit = client.readJson(formatPath("members", member));
             if (printsJson) {
                 getOutput().println(AdminJson.writeIndented(credit));
@@ -66,7 +71,7 @@ final class ReportCommands {
         String member;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             printRows(
                     client.readRows(formatPath("members", member, "accounts"), Integer.MAX_VALUE),
                     new Table().addText("account", "gateway", "group"));
@@ -98,7 +103,7 @@ final class ReportCommands {
     @Command(name = "positions", description = "List a member's positions.")
     static final class ListPositions extends GatewayReport {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             printReport(
                     client,
                     "positions",
@@ -109,7 +114,7 @@ final class ReportCommands {
     @Command(name = "orders", description = "List a member's live orders.")
     static final class ListOrders extends GatewayReport {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             printReport(
                     client,
                     "orders",
@@ -136,7 +141,7 @@ final class ReportCommands {
         int rowCount = 20;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             Bounds.checkRange("--count", rowCount, 1, Page.MAX_ROW_COUNT);
             String path = addParameter(
                     "/limits?limit=" + rowCount, "scope", scope == null && name != null ? "member" : scope);
@@ -152,7 +157,7 @@ final class ReportCommands {
     @Command(name = "kill-switches", description = "List the engaged kill switches.")
     static final class ListKillSwitches extends ApiCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             printRows(client.readRows("/kill-switches", Integer.MAX_VALUE), new Table().addText("scope", "id"));
         }
     }
@@ -160,7 +165,7 @@ final class ReportCommands {
     @Command(name = "products", description = "List the products with their rates and default limits.")
     static final class ListProducts extends ApiCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             printRows(
                     client.readJson("/exchange").get("products"),
                     new Table()
@@ -173,7 +178,7 @@ final class ReportCommands {
     @Command(name = "contracts", description = "Print the trading day, and the contracts with their prices.")
     static final class ListContracts extends ApiCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             JsonNode exchange = client.readJson("/exchange");
             printResult(
                     exchange,
@@ -196,7 +201,7 @@ final class ReportCommands {
         int rowCount = 20;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             Bounds.checkRange("--count", rowCount, 1, Integer.MAX_VALUE);
             printRows(
                     client.readRows("/changes?limit=" + Math.min(rowCount, Page.MAX_ROW_COUNT), rowCount),
@@ -215,7 +220,7 @@ final class ReportCommands {
     @Command(name = "console", description = "Print the address of the web console.")
     static final class PrintConsoleUrl extends ApiCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             URI url = client.selectNode().resolve("/");
             printResult(Map.of("url", url), url.toString());
         }

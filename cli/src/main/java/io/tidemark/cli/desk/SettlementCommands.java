@@ -1,10 +1,14 @@
 package io.tidemark.cli.desk;
 
-import static io.tidemark.cli.desk.ApiClient.addParameter;
-import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static io.tidemark.cli.desk.api.ApiClient.addParameter;
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.cli.OutputFiles;
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ApiCommand;
+import io.tidemark.cli.desk.api.ChangeCommand;
+import io.tidemark.cli.io.OutputFiles;
+import io.tidemark.cli.io.Table;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.AdminJson;
@@ -78,7 +82,7 @@ final class SettlementCommands {
         boolean isDryRun;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             var body = new ChangeRoutes.SettlementBody(
                     day,
                     pricesFile == null ? null : DeskFiles.readPrices(pricesFile),
@@ -124,7 +128,7 @@ final class SettlementCommands {
         String member;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendChange(client, "POST", formatPath("members", member, "gain-releases"), Map.of());
         }
     }
@@ -143,7 +147,7 @@ final class SettlementCommands {
         String member;
 
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             String path = (member == null ? "" : formatPath("members", member)) + formatPath("statements", day);
             if (printsJson) {
                 getOutput().println(AdminJson.writeIndented(client.readRows(path, Integer.MAX_VALUE)));

@@ -1,11 +1,15 @@
 package io.tidemark.cli.desk;
 
-import static io.tidemark.cli.desk.ApiClient.formatPath;
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import io.tidemark.cli.CommandFailedException;
+import io.tidemark.cli.desk.api.ApiAccess;
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ChangeCommand;
+import io.tidemark.cli.desk.api.InvalidTokenException;
+import io.tidemark.cli.io.CommandFailedException;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.UserRole;
@@ -37,7 +41,7 @@ abstract class TokenCommand extends ChangeCommand {
     @Command(name = "add-member", description = "Add a member without funds or accounts.")
     static final class AddMember extends TokenCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendToken(client, "POST", "/members", hash -> new ChangeRoutes.MemberBody(member, hash));
         }
     }
@@ -45,7 +49,7 @@ abstract class TokenCommand extends ChangeCommand {
     @Command(name = "replace-token", description = "Replace a member's token.")
     static final class ReplaceToken extends TokenCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendToken(client, "PUT", formatPath("members", member, "token"), ChangeRoutes.TokenBody::new);
         }
     }

@@ -1,5 +1,8 @@
 package io.tidemark.cli.desk;
 
+import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.ApiCommand;
+import io.tidemark.cli.desk.api.Repetitions;
 import io.tidemark.protocol.Money;
 import io.tidemark.server.api.ChangeRoutes;
 import java.io.IOException;
@@ -31,7 +34,7 @@ abstract class TransferCommand extends ApiCommand {
     @Command(name = "deposit", description = "Add to a member's cash.")
     static final class Deposit extends TransferCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendTransfer(client, "deposits", "Deposited");
         }
     }
@@ -41,7 +44,7 @@ abstract class TransferCommand extends ApiCommand {
             description = "Take from a member's available funds, after recalling all of its slices.")
     static final class Withdraw extends TransferCommand {
         @Override
-        void runCommand(ApiClient client) throws IOException {
+        public void runCommand(ApiClient client) throws IOException {
             sendTransfer(client, "withdrawals", "Withdrew");
         }
     }

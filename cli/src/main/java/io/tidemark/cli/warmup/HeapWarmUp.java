@@ -1,6 +1,6 @@
 package io.tidemark.cli.warmup;
 
-import io.tidemark.server.MemoryBudget;
+import io.tidemark.server.budget.MemoryBudget;
 import java.util.stream.LongStream;
 
 /** Prepares the heap for trading, once a node has built its opening state. The figures are in {@code journal/memory.md}. */

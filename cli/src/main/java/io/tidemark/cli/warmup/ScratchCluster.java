@@ -1,10 +1,10 @@
 package io.tidemark.cli.warmup;
 
 import io.tidemark.cli.cluster.ClusterDirectory;
-import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.ClusterFiles;
@@ -12,9 +12,9 @@ import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.ReplicaPlacement;
-import io.tidemark.server.config.Setting;
 import io.tidemark.server.config.Topology;
-import io.tidemark.server.config.Tuning;
+import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.config.tuning.Tuning;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

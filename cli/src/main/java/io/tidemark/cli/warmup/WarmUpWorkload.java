@@ -1,11 +1,11 @@
 package io.tidemark.cli.warmup;
 
-import io.tidemark.workload.generate.Preset;
-import io.tidemark.workload.generate.Scenario;
-import io.tidemark.workload.generate.Workload;
 import io.tidemark.workload.generate.WorkloadGenerator;
-import io.tidemark.workload.generate.WorkloadOptions;
 import io.tidemark.workload.generate.WorkloadScript;
+import io.tidemark.workload.generate.scenario.Preset;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.Workload;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import java.time.Duration;
 import java.util.Map;
 

@@ -2,18 +2,18 @@ package io.tidemark.cli.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.Exchange;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
-import io.tidemark.server.config.Tuning;
-import io.tidemark.workload.generate.Preset;
-import io.tidemark.workload.generate.Scenario;
+import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.workload.generate.WorkloadGenerator;
-import io.tidemark.workload.generate.WorkloadOptions;
+import io.tidemark.workload.generate.scenario.Preset;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,6 +3,8 @@ package io.tidemark.replication.channel;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.channel.packet.ChannelBuffer;
+import io.tidemark.replication.channel.packet.MessageFrames;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

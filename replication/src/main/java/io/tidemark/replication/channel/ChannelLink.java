@@ -1,7 +1,12 @@
 package io.tidemark.replication.channel;
 
 import io.tidemark.protocol.HeapBuffer;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.channel.monitor.LinkClocks;
+import io.tidemark.replication.channel.monitor.SilenceMonitor;
+import io.tidemark.replication.channel.packet.ChannelCounters;
+import io.tidemark.replication.channel.packet.ChannelPacket;
+import io.tidemark.replication.channel.packet.ChannelRoute;
+import io.tidemark.replication.io.ReplicaIds;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

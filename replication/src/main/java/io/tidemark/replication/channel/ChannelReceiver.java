@@ -1,5 +1,8 @@
 package io.tidemark.replication.channel;
 
+import io.tidemark.replication.channel.packet.ChannelPacket;
+import io.tidemark.replication.channel.packet.MessageFrames;
+
 /** The receiving end of one channel during one term of leadership: drops duplicates and schedules acknowledgements. */
 final class ChannelReceiver {
     /** The part of the window that is acknowledged without delay, so that a busy sender never waits for the timer. */

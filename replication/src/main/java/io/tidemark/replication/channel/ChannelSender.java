@@ -1,5 +1,11 @@
 package io.tidemark.replication.channel;
 
+import io.tidemark.replication.channel.monitor.AckMonitor;
+import io.tidemark.replication.channel.monitor.CongestionMonitor;
+import io.tidemark.replication.channel.packet.ChannelBuffer;
+import io.tidemark.replication.channel.packet.ChannelPacket;
+import io.tidemark.replication.channel.packet.MessageFrames;
+
 /** The sending end of one channel during one term of leadership: a go-back-N window over the replicated backlog. */
 final class ChannelSender {
     /** Logging an acknowledgement only frees memory, so it waits until it frees this much or empties the backlog. */

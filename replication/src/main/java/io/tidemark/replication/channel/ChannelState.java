@@ -1,8 +1,7 @@
 package io.tidemark.replication.channel;
 
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.LostEntriesException;
-import io.tidemark.replication.Outbox;
+import io.tidemark.replication.log.LostEntriesException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;

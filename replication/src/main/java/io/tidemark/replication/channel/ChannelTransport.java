@@ -1,8 +1,15 @@
 package io.tidemark.replication.channel;
 
-import io.tidemark.replication.PeerWatcher;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.channel.packet.ChannelBuffer;
+import io.tidemark.replication.channel.packet.ChannelConfig;
+import io.tidemark.replication.channel.packet.ChannelCounters;
+import io.tidemark.replication.channel.packet.ChannelInput;
+import io.tidemark.replication.channel.packet.ChannelPacket;
+import io.tidemark.replication.channel.packet.ChannelRoute;
+import io.tidemark.replication.channel.packet.MessageFrames;
+import io.tidemark.replication.channel.packet.RelayEnvelope;
 import io.tidemark.replication.io.Network;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.ReplicatedLog;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -3,6 +3,9 @@ package io.tidemark.replication.channel;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.protocol.HeapBuffer;
+import io.tidemark.replication.channel.packet.ChannelInput;
+import io.tidemark.replication.channel.packet.ChannelPacket;
+import io.tidemark.replication.channel.packet.MessageFrames;
 import org.agrona.DirectBuffer;
 
 /** The commands that wait for the next packet to one group, as {@link MessageFrames}. Those beyond its capacity are dropped. */

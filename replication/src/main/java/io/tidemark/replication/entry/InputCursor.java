@@ -1,7 +1,7 @@
 package io.tidemark.replication.entry;
 
 import io.tidemark.protocol.HeapBuffer;
-import io.tidemark.replication.channel.MessageFrames;
+import io.tidemark.replication.channel.packet.MessageFrames;
 import org.agrona.DirectBuffer;
 
 /** Visits the commands and messages of an entry in the order in which they are applied. It starts before the first. */

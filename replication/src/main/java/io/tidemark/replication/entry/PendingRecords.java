@@ -2,8 +2,8 @@ package io.tidemark.replication.entry;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.tidemark.replication.channel.ChannelBuffer;
-import io.tidemark.replication.channel.ChannelInput;
+import io.tidemark.replication.channel.packet.ChannelBuffer;
+import io.tidemark.replication.channel.packet.ChannelInput;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 

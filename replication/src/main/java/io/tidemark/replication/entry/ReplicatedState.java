@@ -5,11 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.PredecessorFactory;
-import io.tidemark.replication.StateMachine;
 import io.tidemark.replication.channel.ChannelState;
-import io.tidemark.replication.channel.MessageFrames;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.channel.packet.MessageFrames;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;

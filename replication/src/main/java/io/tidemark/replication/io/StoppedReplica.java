@@ -1,6 +1,5 @@
 package io.tidemark.replication.io;
 
-import io.tidemark.replication.ReplicaIds;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;

@@ -1,7 +1,7 @@
 package io.tidemark.replication.log;
 
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import java.util.concurrent.TimeUnit;
 
 /**

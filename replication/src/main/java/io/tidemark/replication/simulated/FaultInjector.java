@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;

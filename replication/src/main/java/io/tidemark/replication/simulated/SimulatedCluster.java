@@ -1,9 +1,9 @@
 package io.tidemark.replication.simulated;
 
-import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
-import io.tidemark.replication.ReplicaIds;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.entry.StateMachine;
+import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.replication.log.NodeEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

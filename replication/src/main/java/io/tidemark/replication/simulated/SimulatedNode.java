@@ -1,12 +1,12 @@
 package io.tidemark.replication.simulated;
 
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.Replica;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.StorageException;
-import io.tidemark.replication.log.wal.WalRecovery;
+import io.tidemark.replication.log.NodeEnvironment;
+import io.tidemark.replication.log.store.WalRecovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;

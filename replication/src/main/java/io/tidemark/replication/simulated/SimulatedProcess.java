@@ -3,11 +3,11 @@ package io.tidemark.replication.simulated;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.NodeEnvironment;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.io.StorageException;
-import io.tidemark.replication.log.wal.WalRecovery;
+import io.tidemark.replication.log.NodeEnvironment;
+import io.tidemark.replication.log.store.WalRecovery;
 import io.tidemark.replication.log.wal.WalWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package io.tidemark.replication.simulated;
 
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.StorageException;
-import io.tidemark.replication.log.wal.WalRecovery;
+import io.tidemark.replication.log.store.WalRecovery;
 import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.replication.log.wal.WriteAheadLog;
 import java.io.IOException;

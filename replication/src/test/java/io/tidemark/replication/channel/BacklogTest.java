@@ -2,6 +2,8 @@ package io.tidemark.replication.channel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.replication.channel.packet.ChannelBuffer;
+import io.tidemark.replication.channel.packet.MessageFrames;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

@@ -4,6 +4,9 @@ import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.api.call.ApiCall;
+import io.tidemark.server.api.call.ApiContext;
+import io.tidemark.server.api.call.ConcurrencyLimit;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.http.HttpCall;
 import io.tidemark.server.http.Response;

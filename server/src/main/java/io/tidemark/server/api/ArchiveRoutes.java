@@ -2,10 +2,10 @@ package io.tidemark.server.api;
 
 import static java.net.HttpURLConnection.HTTP_OK;
 
-import io.tidemark.margin.csv.ArchiveCsv;
-import io.tidemark.margin.csv.CsvWriter;
 import io.tidemark.protocol.admin.ArchivePage;
 import io.tidemark.protocol.admin.ArchiveQuery;
+import io.tidemark.reference.csv.ArchiveCsv;
+import io.tidemark.reference.csv.CsvWriter;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.ByteArrayOutputStream;

@@ -2,6 +2,7 @@ package io.tidemark.server.api;
 
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;

@@ -6,6 +6,7 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.Response;

@@ -1,6 +1,7 @@
 package io.tidemark.server.api;
 
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.IOException;

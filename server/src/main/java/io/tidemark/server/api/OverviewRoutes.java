@@ -6,6 +6,7 @@ import io.tidemark.client.core.NodeStatus;
 import io.tidemark.client.desk.PartialPage;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.GatewayActivity;
+import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.http.Access;

@@ -1,11 +1,11 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
+import io.tidemark.reference.ReferenceData;
 import java.util.List;
 
 /** Converts records, whose layouts {@link RecordType} lists, to the rows of query results. */

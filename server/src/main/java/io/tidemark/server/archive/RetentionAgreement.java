@@ -1,6 +1,6 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import java.util.Arrays;
 
 /**

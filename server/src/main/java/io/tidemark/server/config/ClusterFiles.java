@@ -2,9 +2,9 @@ package io.tidemark.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.Member;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.model.Member;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -60,7 +60,7 @@ public final class ClusterFiles {
         return tlsDirectory.resolve(host + ".p12");
     }
 
-    static void writePublicFile(Path file, String content) throws IOException {
+    public static void writePublicFile(Path file, String content) throws IOException {
         replaceFile(file, content.getBytes(UTF_8), "rw-r--r--");
     }
 

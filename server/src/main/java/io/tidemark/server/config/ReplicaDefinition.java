@@ -2,7 +2,7 @@ package io.tidemark.server.config;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;

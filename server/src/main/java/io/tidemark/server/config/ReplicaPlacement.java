@@ -3,7 +3,7 @@ package io.tidemark.server.config;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
@@ -102,7 +102,7 @@ public final class ReplicaPlacement {
     }
 
     /** Returns the lines of the topology file that place a replica. */
-    String formatKeys(int replicaId) {
+    public String formatKeys(int replicaId) {
         return "process = " + TomlTable.quoteString(ProcessConfig.formatName(getProcess(replicaId))) + "\nloop = "
                 + getLoop(replicaId) + "\n";
     }

@@ -1,6 +1,6 @@
 package io.tidemark.server.connection;
 
-import static io.tidemark.server.session.FrameChecks.wrapFrame;
+import static io.tidemark.server.session.client.FrameChecks.wrapFrame;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
@@ -15,15 +15,15 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.TransferDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.loop.Poller;
-import io.tidemark.server.session.Client;
-import io.tidemark.server.session.ClientOutput;
-import io.tidemark.server.session.FrameChecks;
-import io.tidemark.server.session.Identity;
-import io.tidemark.server.session.LogonOptions;
-import io.tidemark.server.session.ProtocolViolationException;
-import io.tidemark.server.session.RateLimiter;
 import io.tidemark.server.session.RoleService;
-import io.tidemark.server.session.Session;
+import io.tidemark.server.session.admission.RateLimiter;
+import io.tidemark.server.session.client.Client;
+import io.tidemark.server.session.client.ClientOutput;
+import io.tidemark.server.session.client.FrameChecks;
+import io.tidemark.server.session.client.Identity;
+import io.tidemark.server.session.client.LogonOptions;
+import io.tidemark.server.session.client.ProtocolViolationException;
+import io.tidemark.server.session.client.Session;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

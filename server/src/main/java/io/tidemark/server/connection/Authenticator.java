@@ -1,17 +1,17 @@
 package io.tidemark.server.connection;
 
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.admin.InheritedTokens;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Tokens;
-import io.tidemark.server.session.Identity;
-import io.tidemark.server.session.ProtocolViolationException;
+import io.tidemark.server.config.edit.TokenEdits;
 import io.tidemark.server.session.RoleService;
+import io.tidemark.server.session.client.Identity;
+import io.tidemark.server.session.client.ProtocolViolationException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,14 +1,14 @@
 package io.tidemark.server.connection;
 
-import io.tidemark.margin.Contract;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryEncoder;
-import io.tidemark.server.config.CurrentAddresses;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Contract;
 import io.tidemark.server.config.Topology;
-import io.tidemark.server.session.Identity;
+import io.tidemark.server.config.address.CurrentAddresses;
+import io.tidemark.server.session.client.Identity;
 import java.util.stream.IntStream;
 
 /** Encodes the {@code Directory} that one identity may see. Its inputs are thread-safe, so any thread may call. */

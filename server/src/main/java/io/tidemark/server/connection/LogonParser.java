@@ -1,13 +1,13 @@
 package io.tidemark.server.connection;
 
-import static io.tidemark.server.session.ProtocolViolationException.createMalformed;
+import static io.tidemark.server.session.client.ProtocolViolationException.createMalformed;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonDecoder;
-import io.tidemark.server.session.FrameChecks;
-import io.tidemark.server.session.ProtocolViolationException;
+import io.tidemark.server.session.client.FrameChecks;
+import io.tidemark.server.session.client.ProtocolViolationException;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;

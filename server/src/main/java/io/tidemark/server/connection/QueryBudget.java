@@ -1,6 +1,6 @@
 package io.tidemark.server.connection;
 
-import io.tidemark.server.session.RateLimiter;
+import io.tidemark.server.session.admission.RateLimiter;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -6,9 +6,9 @@ import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
 import io.tidemark.replication.Replica;
-import io.tidemark.server.session.ClientOutput;
-import io.tidemark.server.session.Identity;
 import io.tidemark.server.session.RoleService;
+import io.tidemark.server.session.client.ClientOutput;
+import io.tidemark.server.session.client.Identity;
 import java.util.Map;
 
 /** Sends {@code NodeStatus}, and detects the changes of which every client is told at once. */

@@ -5,7 +5,7 @@ import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.TokenEdits;
+import io.tidemark.server.config.edit.TokenEdits;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.session.RoleService;
 import java.util.List;

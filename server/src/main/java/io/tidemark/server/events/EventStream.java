@@ -40,9 +40,9 @@ public final class EventStream {
     }
 
     private final EventRing ring;
-    private final EventArchive archive;
+    private final EventStore archive;
     private final BooleanSupplier canReplay;
-    private final EventArchive gapArchive;
+    private final EventStore gapArchive;
     private final Worker worker;
     private final FairExecutor archiveExecutor;
     private final Supplier<BooleanSupplier> repairStarter;
@@ -67,9 +67,9 @@ public final class EventStream {
     /** {@code repairStarter} starts a repair of the log that {@code archive} reads, and its result tells whether that has finished. */
     public EventStream(
             EventRing ring,
-            EventArchive archive,
+            EventStore archive,
             BooleanSupplier canReplay,
-            EventArchive gapArchive,
+            EventStore gapArchive,
             Worker worker,
             Supplier<BooleanSupplier> repairStarter) {
         this.canReplay = canReplay;
@@ -243,7 +243,7 @@ public final class EventStream {
             isAwaitingChunk = true;
             long firstPosition = position;
             int maxByteCount = chunkBytes;
-            EventArchive source = isReplaying ? archive : gapArchive;
+            EventStore source = isReplaying ? archive : gapArchive;
             Worker sourceWorker = isReplaying
                     ? archiveExecutor.createWorker(user, worker.loop())
                     : new Worker(worker.loop(), worker.loop());

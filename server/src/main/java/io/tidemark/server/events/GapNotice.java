@@ -3,12 +3,12 @@ package io.tidemark.server.events;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tidemark.gateway.Gateway;
-import io.tidemark.gateway.GatewayReader;
-import io.tidemark.gateway.LiveOrder;
-import io.tidemark.margin.PositionStore;
+import io.tidemark.gateway.query.GatewayReader;
+import io.tidemark.gateway.query.LiveOrder;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountSnapshotEncoder;
 import io.tidemark.protocol.wire.ResumeGapEncoder;
+import io.tidemark.reference.exchange.PositionStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

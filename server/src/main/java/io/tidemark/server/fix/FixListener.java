@@ -1,6 +1,6 @@
 package io.tidemark.server.fix;
 
-import io.tidemark.gateway.fix.FixLimits;
+import io.tidemark.fix.message.FixLimits;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.Tls;
 import io.tidemark.protocol.net.Transport;

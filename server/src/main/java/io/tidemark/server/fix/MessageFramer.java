@@ -2,8 +2,8 @@ package io.tidemark.server.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import io.tidemark.gateway.fix.FieldWriter;
-import io.tidemark.gateway.fix.FixLimits;
+import io.tidemark.fix.message.FixLimits;
+import io.tidemark.fix.store.FieldWriter;
 import java.nio.ByteBuffer;
 
 /** Writes whole FIX 4.4 messages: {@code BeginString}, {@code BodyLength}, header, body and {@code CheckSum}. */

@@ -1,11 +1,11 @@
 package io.tidemark.server.fix;
 
-import static io.tidemark.gateway.fix.MessageFields.SEPARATOR;
+import static io.tidemark.fix.message.MessageFields.SEPARATOR;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import io.tidemark.gateway.fix.FixLimits;
-import io.tidemark.gateway.fix.MessageFields;
+import io.tidemark.fix.message.FixLimits;
+import io.tidemark.fix.message.MessageFields;
 import java.nio.ByteBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 

@@ -2,10 +2,10 @@ package io.tidemark.server.fix;
 
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
 import com.paritytrading.philadelphia.fix44.FIX44Tags;
-import io.tidemark.gateway.fix.FieldWriter;
-import io.tidemark.gateway.fix.FixLimits;
-import io.tidemark.gateway.fix.MessageStore;
-import io.tidemark.gateway.fix.StoredMessage;
+import io.tidemark.fix.message.FixLimits;
+import io.tidemark.fix.store.FieldWriter;
+import io.tidemark.fix.store.MessageStore;
+import io.tidemark.fix.store.StoredMessage;
 import java.nio.ByteBuffer;
 
 /** One connection's cursor in its session's {@link MessageStore}, and the resend that it owes. */

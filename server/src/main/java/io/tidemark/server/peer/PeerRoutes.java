@@ -1,7 +1,7 @@
 package io.tidemark.server.peer;
 
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
 import java.util.BitSet;

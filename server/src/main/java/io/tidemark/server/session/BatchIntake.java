@@ -1,6 +1,6 @@
 package io.tidemark.server.session;
 
-import static io.tidemark.server.session.ProtocolViolationException.createUnexpected;
+import static io.tidemark.server.session.client.ProtocolViolationException.createUnexpected;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
@@ -9,7 +9,14 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.RequestResultEncoder;
-import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.session.admission.CommandGate;
+import io.tidemark.server.session.admission.RateLimiter;
+import io.tidemark.server.session.client.Client;
+import io.tidemark.server.session.client.ClientOutput;
+import io.tidemark.server.session.client.FrameChecks;
+import io.tidemark.server.session.client.MessageShape;
+import io.tidemark.server.session.client.ProtocolViolationException;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.agrona.collections.LongArrayList;

@@ -1,7 +1,6 @@
 package io.tidemark.server.session;
 
 import io.tidemark.engine.Engine;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.Principal;
@@ -9,7 +8,15 @@ import io.tidemark.protocol.wire.LoggedActorEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.SetMarkDecoder;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.Replica;
+import io.tidemark.server.session.admission.CommandGate;
+import io.tidemark.server.session.client.Client;
+import io.tidemark.server.session.client.FrameChecks;
+import io.tidemark.server.session.client.Identity;
+import io.tidemark.server.session.client.MessageShape;
+import io.tidemark.server.session.client.ProtocolViolationException;
+import io.tidemark.server.session.client.Session;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +73,7 @@ final class EngineService extends RoleService {
     }
 
     @Override
-    CommandGate openGate(Principal sender) {
+    public CommandGate openGate(Principal sender) {
         byte[] actor = Messages.encode(new LoggedActorEncoder(), command -> command.actor(sender.name()));
         return (buffer, offset, length, requestCount) ->
                 replica.submit(new UnsafeBuffer(actor), 0, actor.length) && replica.submit(buffer, offset, length);

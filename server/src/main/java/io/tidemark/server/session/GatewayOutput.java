@@ -1,7 +1,7 @@
 package io.tidemark.server.session;
 
-import io.tidemark.gateway.GatewayListener;
-import io.tidemark.gateway.fix.ConnectionListener;
+import io.tidemark.fix.session.ConnectionListener;
+import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.server.events.EventRing;
 import org.agrona.DirectBuffer;

@@ -1,9 +1,8 @@
 package io.tidemark.server.session;
 
+import io.tidemark.fix.session.ConnectionListener;
 import io.tidemark.gateway.Gateway;
-import io.tidemark.gateway.GatewayListener;
-import io.tidemark.gateway.fix.ConnectionListener;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GatewayActivity;
@@ -13,18 +12,24 @@ import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.ClientDisconnectedEncoder;
 import io.tidemark.protocol.wire.FixDisconnectEncoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.LogReplayer;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.PredecessorFactory;
 import io.tidemark.replication.Replica;
-import io.tidemark.server.config.Setting;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.PredecessorFactory;
+import io.tidemark.server.config.tuning.Setting;
 import io.tidemark.server.events.EventRing;
 import io.tidemark.server.events.EventStream;
-import io.tidemark.server.events.GapOnlyArchive;
-import io.tidemark.server.events.LogEventArchive;
+import io.tidemark.server.events.GapOnlyEventStore;
+import io.tidemark.server.events.LogEventStore;
 import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.server.session.admission.AdmissionControl;
+import io.tidemark.server.session.admission.CommandGate;
+import io.tidemark.server.session.client.Client;
+import io.tidemark.server.session.client.ProtocolViolationException;
+import io.tidemark.server.session.client.Session;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -66,13 +71,13 @@ public final class GatewayService extends RoleService {
         ring = new EventRing(context.tuning().getInt(Setting.EVENT_RING_CAPACITY));
         Function<GatewayListener, PredecessorFactory> predecessors =
                 listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
-        var archive = new LogEventArchive(
+        var archive = new LogEventStore(
                 context.environment().disk(), context.layout().getGroupCount(), factory, predecessors, replayers);
         eventStream = new EventStream(
                 ring,
                 archive,
                 replayers::canOpenReplayer,
-                new GapOnlyArchive(this::getReplica),
+                new GapOnlyEventStore(this::getReplica),
                 archiveWorker,
                 () -> getReplica().requestHistoryRepair());
         var output = new GatewayOutput(this, ring);

@@ -5,6 +5,9 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.events.EventStream;
+import io.tidemark.server.session.client.Client;
+import io.tidemark.server.session.client.ProtocolViolationException;
+import io.tidemark.server.session.client.Session;
 import java.util.function.LongPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 

@@ -1,8 +1,7 @@
 package io.tidemark.server.session;
 
 import io.tidemark.ledger.Ledger;
-import io.tidemark.ledger.LedgerListener;
-import io.tidemark.margin.ReferenceData;
+import io.tidemark.ledger.state.LedgerListener;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminCodec;
@@ -12,12 +11,17 @@ import io.tidemark.protocol.wire.TransferDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.server.archive.ArchiveConfig;
 import io.tidemark.server.archive.ArchiveReader;
 import io.tidemark.server.archive.Archiver;
-import io.tidemark.server.config.Setting;
+import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.session.client.Client;
+import io.tidemark.server.session.client.FrameChecks;
+import io.tidemark.server.session.client.ProtocolViolationException;
+import io.tidemark.server.session.client.Session;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;

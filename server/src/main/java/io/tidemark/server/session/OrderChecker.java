@@ -3,7 +3,6 @@ package io.tidemark.server.session;
 import static io.tidemark.protocol.RequestFields.hasValidEnums;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
@@ -11,6 +10,11 @@ import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderDecoder;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.server.session.client.FrameChecks;
+import io.tidemark.server.session.client.Identity;
+import io.tidemark.server.session.client.MessageShape;
+import io.tidemark.server.session.client.ProtocolViolationException;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**

@@ -3,7 +3,6 @@ package io.tidemark.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.Gateway;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
@@ -11,14 +10,19 @@ import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.LogReplayer;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaExtension;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.server.archive.Archiver;
-import io.tidemark.server.config.Tuning;
+import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.server.session.admission.CommandGate;
+import io.tidemark.server.session.client.Client;
+import io.tidemark.server.session.client.ProtocolViolationException;
+import io.tidemark.server.session.client.Session;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -128,7 +132,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     }
 
     /** Returns the gate of a new connection of {@code sender}. */
-    CommandGate openGate(Principal sender) {
+    public CommandGate openGate(Principal sender) {
         return (buffer, offset, length, requestCount) -> getReplica().submit(buffer, offset, length);
     }
 

@@ -1,18 +1,18 @@
 package io.tidemark.server.session;
 
-import io.tidemark.escrow.AllocationPolicy;
-import io.tidemark.escrow.OpeningAllocation;
-import io.tidemark.margin.Exchange;
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.Outbox;
-import io.tidemark.replication.PredecessorFactory;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
-import io.tidemark.replication.ReplicaIds;
-import io.tidemark.replication.StateMachine;
-import io.tidemark.server.config.Tuning;
+import io.tidemark.replication.channel.Outbox;
+import io.tidemark.replication.entry.PredecessorFactory;
+import io.tidemark.replication.entry.StateMachine;
+import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.replication.log.NodeEnvironment;
+import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.upgrade.PreviousReleases;
 import java.util.function.Function;
 

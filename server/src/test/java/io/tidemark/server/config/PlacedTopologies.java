@@ -1,6 +1,7 @@
 package io.tidemark.server.config;
 
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.server.config.tuning.Tuning;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +18,8 @@ public final class PlacedTopologies {
         return Topology.read(writeTopology(directory, layout, hostCount, new ReplicaPlacement(layout, hostCount, 8)));
     }
 
-    static Path writeTopology(Path directory, GroupLayout layout, int hostCount, @Nullable ReplicaPlacement placement)
+    public static Path writeTopology(
+            Path directory, GroupLayout layout, int hostCount, @Nullable ReplicaPlacement placement)
             throws IOException {
         List<String> hosts = IntStream.range(0, hostCount)
                 .mapToObj(index -> "host" + index + ".example")

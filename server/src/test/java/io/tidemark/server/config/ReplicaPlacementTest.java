@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.server.config.edit.TopologyEditor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -127,7 +127,7 @@ class EventStreamTest {
     }
 
     /** Like a {@code ResumeGap} with its snapshots, each chunk exceeds any {@code maxByteCount}. */
-    private final class GapArchive implements EventArchive {
+    private final class GapArchive implements EventStore {
         @Override
         public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
             readCount++;

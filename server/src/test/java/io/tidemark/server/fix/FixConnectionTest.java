@@ -3,15 +3,15 @@ package io.tidemark.server.fix;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.gateway.fix.MessageFields;
+import io.tidemark.fix.message.MessageFields;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.UserCredentials;
+import io.tidemark.server.config.edit.TokenEdits;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.SimulatedServers;
 import java.io.IOException;

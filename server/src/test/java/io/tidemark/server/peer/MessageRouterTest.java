@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Network;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.PlacedTopologies;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;

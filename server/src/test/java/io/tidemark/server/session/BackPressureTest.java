@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.session.TestClient.Event;
+import io.tidemark.server.session.client.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -2,8 +2,6 @@ package io.tidemark.server.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.margin.Exchange;
-import io.tidemark.margin.ReferenceData;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
@@ -13,22 +11,24 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.replication.NodeEnvironment;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.replication.Replica;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.NodeSettings;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
-import io.tidemark.server.config.CurrentAddresses;
 import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.TokenEdits;
 import io.tidemark.server.config.Topology;
-import io.tidemark.server.config.Tuning;
 import io.tidemark.server.config.UserCredentials;
+import io.tidemark.server.config.address.CurrentAddresses;
+import io.tidemark.server.config.edit.TokenEdits;
+import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.connection.ClientRegistry;
 import io.tidemark.server.events.ReplayerCache;
@@ -55,8 +55,8 @@ public final class SimulatedServers {
     public static final int GATEWAY = 0;
     static final int ENGINE = 2;
     public static final int LEDGER = 3;
-    static final int ALPHA_ACCOUNT = 0;
-    static final int BETA_ACCOUNT = 1;
+    public static final int ALPHA_ACCOUNT = 0;
+    public static final int BETA_ACCOUNT = 1;
     static final int ALPHA_ACCOUNT_ON_OTHER_GATEWAY = 2;
 
     private static final long STEP_NS = 500_000;
@@ -179,7 +179,7 @@ public final class SimulatedServers {
     }
 
     /** Logs on to the leader of {@code group} and opens a session from the first event. */
-    TestClient openSession(int group, String... names) {
+    public TestClient openSession(int group, String... names) {
         return logOn(awaitLeader(group), names).openSession(session -> {});
     }
 

@@ -26,13 +26,13 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.agrona.sbe.MessageDecoderFlyweight;
 
 /** Stands in for a client and its socket. It records the events that it receives, and queues all other frames. */
-final class TestClient implements FrameSink {
-    record Event(int account, long sequence, long orderId, EventType type, Reason reason) {}
+public final class TestClient implements FrameSink {
+    public record Event(int account, long sequence, long orderId, EventType type, Reason reason) {}
 
     final long clientId;
     final ClientConnection connection;
-    final List<Event> events = new ArrayList<>();
-    final Queue<UnsafeBuffer> receivedFrames = new ArrayDeque<>();
+    public final List<Event> events = new ArrayList<>();
+    public final Queue<UnsafeBuffer> receivedFrames = new ArrayDeque<>();
     long nextPosition;
     int eventCountAtResult;
     boolean isReading = true;
@@ -52,18 +52,18 @@ final class TestClient implements FrameSink {
         unreadRequests.add(new UnsafeBuffer(frame.clone()));
     }
 
-    void sendRequests(byte[]... requests) {
+    public void sendRequests(byte[]... requests) {
         send(TestFrames.encodeBatch(clientId, clientId + sentRequestCount, requests));
         sentRequestCount += requests.length;
     }
 
-    void sendOrders(int account, int orderCount) {
+    public void sendOrders(int account, int orderCount) {
         sendRequests(Stream.generate(() -> TestFrames.encodeOrder(account, ++lastOrderId))
                 .limit(orderCount)
                 .toArray(byte[][]::new));
     }
 
-    void skipOrderIds(long count) {
+    public void skipOrderIds(long count) {
         lastOrderId += count;
     }
 
@@ -89,19 +89,19 @@ final class TestClient implements FrameSink {
         return Messages.wrapDecoder(decoder, receivedFrames.remove(), 0);
     }
 
-    List<Event> awaitEvents(int totalCount) {
+    public List<Event> awaitEvents(int totalCount) {
         servers.runUntil(() -> events.size() >= totalCount);
         return events;
     }
 
-    void assertClosedWith(ErrorCode expectedCode, String expectedText) {
+    public void assertClosedWith(ErrorCode expectedCode, String expectedText) {
         ProtocolErrorDecoder error = awaitFrame(new ProtocolErrorDecoder());
         assertThat(error.text()).contains(expectedText);
         assertThat(error.errorCode()).isEqualTo(expectedCode);
         assertThat(connection.isClosing()).isTrue();
     }
 
-    boolean hasUnreadRequests() {
+    public boolean hasUnreadRequests() {
         return !unreadRequests.isEmpty();
     }
 

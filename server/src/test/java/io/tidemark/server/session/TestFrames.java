@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Encodes the frames of a client. */
-final class TestFrames {
+public final class TestFrames {
     static final long PRICE = 100_000_000_000L;
     static final byte[] HEARTBEAT = Messages.encode(new HeartbeatEncoder(), heartbeat -> {});
     static final byte[] DIRECTORY_REQUEST = Messages.encode(new DirectoryRequestEncoder(), request -> {});
@@ -47,7 +47,7 @@ final class TestFrames {
                         .cancelOnDisconnect(Flag.FALSE)));
     }
 
-    static byte[] encodeOrder(int account, long orderId) {
+    public static byte[] encodeOrder(int account, long orderId) {
         return Messages.encode(
                 new NewOrderEncoder(),
                 order -> order.account(account)
@@ -60,7 +60,7 @@ final class TestFrames {
                         .timeInForce(TimeInForce.DAY));
     }
 
-    static byte[] encodeCancel(int account, long orderId) {
+    public static byte[] encodeCancel(int account, long orderId) {
         return Messages.encode(
                 new CancelOrderEncoder(), cancel -> cancel.account(account).orderId(orderId));
     }

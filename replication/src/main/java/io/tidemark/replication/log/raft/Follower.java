@@ -1,11 +1,17 @@
 package io.tidemark.replication.log.raft;
 
 import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.replication.log.file.RecordBatch;
+import io.tidemark.replication.log.raft.election.Recovery;
+import io.tidemark.replication.log.raft.history.SnapshotTransfer;
+import io.tidemark.replication.log.raft.state.Applier;
+import io.tidemark.replication.log.raft.state.ExclusionCodec;
+import io.tidemark.replication.log.raft.state.FailureDetector;
+import io.tidemark.replication.log.raft.state.RaftContext;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedEncoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
 import io.tidemark.replication.log.raft.wire.ExclusionSyncedEncoder;
 import io.tidemark.replication.log.raft.wire.ExclusionUpdateDecoder;
-import io.tidemark.replication.log.store.RecordBatch;
 import io.tidemark.replication.log.store.SegmentStore;
 
 /** Appends, syncs and acknowledges the entries of one leader. Lives for one term. */

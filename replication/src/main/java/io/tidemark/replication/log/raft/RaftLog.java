@@ -4,12 +4,25 @@ import static io.tidemark.protocol.Messages.wrapDecoder;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.NodeEnvironment;
-import io.tidemark.replication.ReplicaIds;
 import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.log.Outage;
 import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.replication.log.raft.election.Election;
+import io.tidemark.replication.log.raft.election.LossDetector;
+import io.tidemark.replication.log.raft.election.Recovery;
+import io.tidemark.replication.log.raft.history.HistoryRepair;
+import io.tidemark.replication.log.raft.history.HistorySource;
+import io.tidemark.replication.log.raft.history.SnapshotTransfer;
+import io.tidemark.replication.log.raft.leader.Leader;
+import io.tidemark.replication.log.raft.leader.ReplicationStream;
+import io.tidemark.replication.log.raft.state.Applier;
+import io.tidemark.replication.log.raft.state.ExclusionCodec;
+import io.tidemark.replication.log.raft.state.LocalDelays;
+import io.tidemark.replication.log.raft.state.PeerMonitor;
+import io.tidemark.replication.log.raft.state.RaftContext;
 import io.tidemark.replication.log.raft.wire.AppendAcceptedDecoder;
 import io.tidemark.replication.log.raft.wire.AppendDecoder;
 import io.tidemark.replication.log.raft.wire.AppendRejectedDecoder;
@@ -35,7 +48,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The purpose-built {@link ReplicatedLog}. This class dispatches messages and switches roles. The safety arguments are in
- * {@link Recovery} and {@link Election}, and the commit path is in {@link Pipeline}.
+ * {@link Recovery} and {@link Election}, and the commit path is in {@code Pipeline}.
  */
 public final class RaftLog implements ReplicatedLog {
     /** A replica's segments are at most this far behind the write-ahead log, and less if it is idle: the audit reads them. */

@@ -2,6 +2,7 @@ package io.tidemark.replication.log.store;
 
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.log.file.Segment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

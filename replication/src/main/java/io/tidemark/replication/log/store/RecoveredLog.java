@@ -1,6 +1,10 @@
 package io.tidemark.replication.log.store;
 
 import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.log.file.RecordBatch;
+import io.tidemark.replication.log.file.Segment;
+import io.tidemark.replication.log.file.SegmentScanner;
+import io.tidemark.replication.log.file.Snapshot;
 import java.io.IOException;
 import java.util.List;
 

@@ -3,6 +3,8 @@ package io.tidemark.replication.log.store;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.log.file.RecordBatch;
+import io.tidemark.replication.log.file.Segment;
 import io.tidemark.replication.log.wal.WalWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;

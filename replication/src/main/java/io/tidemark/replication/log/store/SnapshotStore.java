@@ -3,6 +3,8 @@ package io.tidemark.replication.log.store;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.file.Snapshot;
+import io.tidemark.replication.log.file.SnapshotFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Collections;

@@ -3,6 +3,7 @@ package io.tidemark.replication.log.store;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.StorageException;
+import io.tidemark.replication.log.file.FileHeader;
 import java.io.IOException;
 
 /**

@@ -19,9 +19,9 @@ import org.agrona.BitUtil;
  * 32       content, padded to a multiple of 8 bytes
  * </pre>
  */
-record WalFrame(int replicaId, long segmentSequence, long fileOffset, ByteBuffer content) {
-    static final int HEADER_LENGTH = 32;
-    static final int ALIGNMENT = 8;
+public record WalFrame(int replicaId, long segmentSequence, long fileOffset, ByteBuffer content) {
+    public static final int HEADER_LENGTH = 32;
+    public static final int ALIGNMENT = 8;
 
     private static final int CHECKSUM_OFFSET = 8;
     private static final int LENGTH_OFFSET = 12;
@@ -29,7 +29,7 @@ record WalFrame(int replicaId, long segmentSequence, long fileOffset, ByteBuffer
     private static final int FILE_OFFSET_OFFSET = 20;
     private static final int SEGMENT_OFFSET = 24;
 
-    static int computeLength(int contentLength) {
+    public static int computeLength(int contentLength) {
         return HEADER_LENGTH + BitUtil.align(contentLength, ALIGNMENT);
     }
 
@@ -59,7 +59,7 @@ record WalFrame(int replicaId, long segmentSequence, long fileOffset, ByteBuffer
     }
 
     /** Returns whether an intact frame of {@code generation} starts at {@code offset}. */
-    static boolean isIntactAt(ByteBuffer bytes, int offset, long generation) {
+    public static boolean isIntactAt(ByteBuffer bytes, int offset, long generation) {
         if (bytes.getLong(offset) != generation) {
             return false;
         }
@@ -70,7 +70,7 @@ record WalFrame(int replicaId, long segmentSequence, long fileOffset, ByteBuffer
                         == computeChecksum(bytes.duplicate(), offset, contentLength, new CRC32C());
     }
 
-    static WalFrame readAt(ByteBuffer bytes, int offset) {
+    public static WalFrame readAt(ByteBuffer bytes, int offset) {
         return new WalFrame(
                 bytes.getInt(offset + REPLICA_OFFSET),
                 bytes.getLong(offset + SEGMENT_OFFSET),

@@ -85,7 +85,7 @@ public final class WalWriter {
         return lastSegmentSequence;
     }
 
-    int getReplicaId() {
+    public int getReplicaId() {
         return replicaId;
     }
 

@@ -4,7 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
-import io.tidemark.replication.log.store.FileHeader;
+import io.tidemark.replication.log.file.FileHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -27,13 +27,13 @@ public final class WriteAheadLog {
     public static final String FILE_NAME = "write-ahead-log";
 
     /** The header has the first page. A batch starts a page, so that no write touches synced bytes. */
-    static final int PAGE_LENGTH = 4_096;
+    public static final int PAGE_LENGTH = 4_096;
 
     /** Also the longest frame. */
-    static final int MAX_BATCH_LENGTH = 4 << 20;
+    public static final int MAX_BATCH_LENGTH = 4 << 20;
 
     /** The generation of a log whose frames are all in their segments. */
-    static final long EMPTY_GENERATION = 0;
+    public static final long EMPTY_GENERATION = 0;
 
     private static final int BATCHES_PER_FILE = 8;
 
@@ -66,7 +66,7 @@ public final class WriteAheadLog {
 
     /**
      * Starts an empty log of {@code capacity} bytes, a multiple of 32 KiB. Blocks. The frames of an earlier process are lost,
-     * so {@link WalRecovery#emptyLog} must have run.
+     * so {@code WalRecovery.emptyLog} must have run.
      */
     public WriteAheadLog(Disk disk, long capacity, RandomGenerator random) throws IOException {
         this.capacity = capacity;

@@ -1,7 +1,7 @@
 package io.tidemark.replication.log.raft;
 
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.replication.StateMachine;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 
 /** Hashes every entry into a chain, and fails if any replica has ever had another hash after the same number of entries. */
-final class HashChainMachine implements StateMachine {
+public final class HashChainMachine implements StateMachine {
     private final List<Long> expectedHashes;
     private final int snapshotPaddingLength;
     long entryCount;

@@ -1,10 +1,10 @@
 package io.tidemark.replication.log.raft;
 
-import static io.tidemark.replication.ReplicaIds.REPLICA_COUNT;
+import static io.tidemark.replication.io.ReplicaIds.REPLICA_COUNT;
 
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
-import io.tidemark.replication.log.raft.LeaderPlacementTest.Slowdown;
+import io.tidemark.replication.log.raft.leader.LeaderPlacementTest.Slowdown;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.List;
 import java.util.SplittableRandom;

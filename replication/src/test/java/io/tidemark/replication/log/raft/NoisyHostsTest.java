@@ -2,7 +2,7 @@ package io.tidemark.replication.log.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.replication.log.raft.LeaderPlacementTest.Slowdown;
+import io.tidemark.replication.log.raft.leader.LeaderPlacementTest.Slowdown;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;

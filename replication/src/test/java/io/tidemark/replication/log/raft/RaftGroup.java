@@ -7,7 +7,7 @@ import io.tidemark.replication.LogFactory;
 import io.tidemark.replication.LogReplayer;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaConfig;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.simulated.SimulatedCluster;
@@ -22,11 +22,11 @@ import java.util.function.BooleanSupplier;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Three simulated replicas on {@link RaftLog}. A lost or changed committed entry fails the step that applies it. */
-final class RaftGroup {
+public final class RaftGroup {
     /** That of a real node with one replica. */
     static final long LOG_CAPACITY = 4 << 20;
 
-    final SimulatedCluster<HashChainMachine> cluster;
+    public final SimulatedCluster<HashChainMachine> cluster;
     final LogConfig.Builder config;
     private final Map<Integer, List<Long>> expectedHashesByGroup = new HashMap<>();
     private final int snapshotPaddingLength;
@@ -53,7 +53,7 @@ final class RaftGroup {
     }
 
     /** Returns a group whose replicas have all recovered. */
-    static RaftGroup startGroup(LogConfig.Builder config) {
+    public static RaftGroup startGroup(LogConfig.Builder config) {
         var group = new RaftGroup(1, config, 150_000);
         group.cluster.setLogCapacity(LOG_CAPACITY);
         group.cluster.startStoppedNodes();
@@ -61,24 +61,24 @@ final class RaftGroup {
         return group;
     }
 
-    SimulatedNode<HashChainMachine> getNode(int replica) {
+    public SimulatedNode<HashChainMachine> getNode(int replica) {
         return cluster.getNodes().get(replica);
     }
 
-    SimulatedNode<HashChainMachine> getLeader() {
+    public SimulatedNode<HashChainMachine> getLeader() {
         return cluster.findLeader(0).orElseThrow();
     }
 
-    boolean hasLeader() {
+    public boolean hasLeader() {
         return cluster.findLeader(0).isPresent();
     }
 
-    long getTerm() {
+    public long getTerm() {
         return getLeader().getReplica().getCounters().term();
     }
 
     /** Submits a new command to every replica that believes it leads. */
-    void submitCommand(int length) {
+    public void submitCommand(int length) {
         for (var node : cluster.getNodes()) {
             if (node.isRunning() && !node.isPaused() && node.getReplica().isLeader()) {
                 command.putLong(length - Long.BYTES, ++lastCommandId);
@@ -89,7 +89,7 @@ final class RaftGroup {
     }
 
     /** Submits one command per millisecond. */
-    void runLoad(int durationMs, int commandLength) {
+    public void runLoad(int durationMs, int commandLength) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             submitCommand(commandLength);
             runForMs(1);
@@ -97,7 +97,7 @@ final class RaftGroup {
     }
 
     /** Submits a command every millisecond until one of them is applied, and returns the milliseconds that took. */
-    int commitCommand() {
+    public int commitCommand() {
         long previousCommandId = lastCommandId;
         int elapsedMs = 0;
         for (; !isAppliedBeyond(previousCommandId); elapsedMs++) {
@@ -108,7 +108,7 @@ final class RaftGroup {
     }
 
     /** Commits a command, and waits until all running replicas have recovered and applied every entry. */
-    void waitForConvergence() {
+    public void waitForConvergence() {
         commitCommand();
         waitUntil(() -> cluster.getNodes().stream()
                 .filter(SimulatedNode::isRunning)
@@ -135,7 +135,7 @@ final class RaftGroup {
         return replayer.getStateMachine().entryCount;
     }
 
-    void runForMs(long durationMs) {
+    public void runForMs(long durationMs) {
         cluster.getScheduler().runFor(MILLISECONDS.toNanos(durationMs));
     }
 

@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.replication.Replica;
-import io.tidemark.replication.ReplicaIds;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.SimulatedFault;

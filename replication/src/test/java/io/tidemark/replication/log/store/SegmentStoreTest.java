@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.file.FileHeader;
+import io.tidemark.replication.log.file.RecordBatch;
 import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.replication.log.wal.WriteAheadLog;
 import io.tidemark.replication.simulated.Scheduler;

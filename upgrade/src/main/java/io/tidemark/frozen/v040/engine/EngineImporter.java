@@ -1,6 +1,6 @@
 package io.tidemark.frozen.v040.engine;
 
-import static io.tidemark.upgrade.PrivateFields.getField;
+import static io.tidemark.upgrade.reflect.PrivateFields.getField;
 
 import io.tidemark.frozen.v040.escrow.Holder;
 import io.tidemark.frozen.v040.escrow.HolderSection;

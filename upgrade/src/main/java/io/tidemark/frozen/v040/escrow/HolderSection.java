@@ -1,6 +1,6 @@
 package io.tidemark.frozen.v040.escrow;
 
-import static io.tidemark.upgrade.PrivateFields.getField;
+import static io.tidemark.upgrade.reflect.PrivateFields.getField;
 
 import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;

@@ -1,6 +1,6 @@
 package io.tidemark.frozen.v040.ledger;
 
-import static io.tidemark.upgrade.PrivateFields.getField;
+import static io.tidemark.upgrade.reflect.PrivateFields.getField;
 
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;

@@ -1,0 +1,2 @@
+/** The subcommands of {@code tidemark cluster}. */
+package io.tidemark.cli.cluster.command;

@@ -1,0 +1,2 @@
+/** The output and error reporting of the commands. */
+package io.tidemark.cli.io;

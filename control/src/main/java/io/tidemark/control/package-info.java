@@ -1,0 +1,2 @@
+/** Parses and plans the operator commands that shard 0 decides. */
+package io.tidemark.control;

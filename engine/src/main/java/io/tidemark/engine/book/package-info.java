@@ -1,0 +1,2 @@
+/** The order books. */
+package io.tidemark.engine.book;

@@ -1,0 +1,2 @@
+/** Bulk cancels, and cancels that arrive before their order. */
+package io.tidemark.engine.cancel;

@@ -1,0 +1,2 @@
+/** Checks and matches incoming orders. */
+package io.tidemark.engine.matching;

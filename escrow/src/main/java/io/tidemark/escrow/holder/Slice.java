@@ -1,0 +1,325 @@
+package io.tidemark.escrow.holder;
+
+import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.SaturatingMath;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.reference.model.MarginMath;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of one resource that one holder alone may spend. The handle stays valid across epochs. */
+public final class Slice {
+    static final long NO_DENIAL = Long.MAX_VALUE;
+    static final long NO_REQUEST = -1;
+
+    /** The peak claim decays by 1/128 with each claim. */
+    private static final int PEAK_DECAY_SHIFT = 7;
+
+    /** The part of the gross demand that remains after one demand window, for a mean over about 1 s. */
+    private static final double GROSS_DECAY_FACTOR = 0.99;
+
+    /** The powers of {@link #GROSS_DECAY_FACTOR}. Higher ones count as 0. */
+    private static final double[] GROSS_DECAY_POWERS = DoubleStream.iterate(1, power -> GROSS_DECAY_FACTOR * power)
+            .limit(512)
+            .toArray();
+
+    /** The steady demand is the sum of the claims of this many demand windows. */
+    private static final int STEADY_WINDOW_COUNT = 10;
+
+    /** The forecast of a burst is this multiple of the net demand. */
+    private static final int BURST_FACTOR = 4;
+
+    // The order path touches only the first eleven fields, which the JVM lays out in this order.
+    long idle;
+
+    /** An early request needs less idle than this. It falls with each short grant, which bounds their number. */
+    long refillCeiling;
+
+    long allowance;
+
+    /** The largest recent claim. */
+    long peakClaim;
+
+    /** Claims less releases, never below 0, and halved in each demand window. */
+    long netDemand;
+
+    long demandWindow;
+
+    /** The sum of the claims, with exponential decay. */
+    long grossDemand;
+
+    /** A claim of at least this amount is denied if it arrived by {@link #denialRequestTimeNs}. */
+    long denialThreshold = NO_DENIAL;
+
+    long requestTimeNs = NO_REQUEST;
+
+    /** The sum of the announced claims that are queued behind parked ones. */
+    long queuedAmount;
+
+    /** Set once, at the first use. */
+    long resource;
+
+    /** Credit that has left {@link #idle} and goes back to the ledger at the end of the entry. */
+    long returning;
+
+    /** What is frozen for requests that an engine may still refuse, or reserved for orders that may never arrive. */
+    long provisional;
+
+    /** Whether the latest return stated a provisional amount, whose changes the ledger must therefore learn. */
+    boolean isProvisionalReported;
+
+    /** The frozen funds of which a sweep may release some, and their bound in the latest request. */
+    long estimate;
+
+    long reportedEstimate;
+
+    /** The freeze that the fills of this epoch have not collected. */
+    long uncollectedTotal;
+
+    long grantedTotal;
+    long returnedTotal;
+
+    /** The smallest parked claim in the request in flight, or {@code Long.MAX_VALUE} for an early refill. */
+    long requestedClaim;
+
+    /** The waiting claims plus the forecast in the request in flight. */
+    long requestedDemand;
+
+    /** Null unless the latest answer of the ledger showed a shortage. */
+    @Nullable
+    ClaimBudget shortage;
+
+    /** When the request of the latest denial was sent. */
+    long denialRequestTimeNs;
+
+    /** The rate limit of the requests that repeat a denied one is used up until this time. */
+    long repeatChargeEndNs;
+
+    int allocationNumber;
+    long requestCount;
+
+    /** The demand window in which {@link #grossDemand} last rose from 0. */
+    long firstDemandWindow;
+
+    /** The steady demand in the latest request. */
+    long reportedDemand;
+
+    /** Whether the steady demand has changed so much that the ledger should move the slice's level. */
+    boolean isReportDue;
+
+    boolean isReturnDue;
+    boolean isDirty;
+
+    Slice() {}
+
+    public long getResource() {
+        return resource;
+    }
+
+    public long getIdle() {
+        return idle;
+    }
+
+    /** Returns whether {@code amount} is within the allowance, and the ledger has not reported a shortage. */
+    public boolean expectsRefill(long amount) {
+        return allowance > 0 && amount <= allowance && denialThreshold == NO_DENIAL && shortage == null;
+    }
+
+    /** Returns the amount that is due to the ledger and has not been sent yet. */
+    public long getReturning() {
+        return returning;
+    }
+
+    /** For prefetching: reads the first and the last field of the order path, and returns a meaningless sum. */
+    public long loadFields() {
+        return idle + demandWindow + resource;
+    }
+
+    /** Returns the number of requests sent to the ledger, in all epochs. */
+    public long getRequestCount() {
+        return requestCount;
+    }
+
+    void takeCredit(long amount, long currentWindow) {
+        idle -= amount;
+        peakClaim = Math.max(amount, peakClaim - (peakClaim >> PEAK_DECAY_SHIFT));
+        addDemand(amount, currentWindow);
+    }
+
+    void addDemand(long amount, long currentWindow) {
+        if (currentWindow != demandWindow) {
+            netDemand = decayNetDemand(currentWindow);
+            grossDemand = decayGrossDemand(currentWindow);
+            demandWindow = currentWindow;
+            isReportDue = AllocationPolicy.isReportDue(getSteadyDemand(currentWindow), reportedDemand, allowance);
+        }
+        if (grossDemand == 0) {
+            firstDemandWindow = currentWindow;
+        }
+        netDemand = SaturatingMath.add(netDemand, amount);
+        grossDemand = SaturatingMath.add(grossDemand, amount);
+    }
+
+    void subtractDemand(long amount) {
+        netDemand = Math.max(0, netDemand - amount);
+    }
+
+    private long decayNetDemand(long currentWindow) {
+        return netDemand >> Math.min(currentWindow - demandWindow, Long.SIZE - 1);
+    }
+
+    private long decayGrossDemand(long currentWindow) {
+        return (long) (grossDemand * getGrossDecay(currentWindow - demandWindow));
+    }
+
+    private static double getGrossDecay(long windowCount) {
+        return windowCount < GROSS_DECAY_POWERS.length ? GROSS_DECAY_POWERS[(int) windowCount] : 0;
+    }
+
+    /** Returns the mean sum of the claims of 100 ms. The mean starts at the first claim, so it is unbiased at the open. */
+    long getSteadyDemand(long currentWindow) {
+        double windowCount = (1 - getGrossDecay(currentWindow - firstDemandWindow + 1)) / (1 - GROSS_DECAY_FACTOR);
+        return (long) (STEADY_WINDOW_COUNT / windowCount * Math.max(0, decayGrossDemand(currentWindow) - peakClaim));
+    }
+
+    /** Returns what the slice needs in a burst until a refill can arrive. One large claim is not a trend. */
+    long getExpectedDemand(long currentWindow) {
+        return MarginMath.multiplySaturated(Math.max(0, decayNetDemand(currentWindow) - peakClaim), BURST_FACTOR);
+    }
+
+    /** Returns down to the level, so that the next releases cause no further message. */
+    void enforceAllowance() {
+        if (idle > allowance) {
+            returnSurplus(AllocationPolicy.toLevel(allowance));
+        }
+    }
+
+    /** Lowers the level to {@code targetLevel}, but the idle amount not below {@code demand}. */
+    void trimAllowance(long targetLevel, long demand) {
+        returnSurplus(Math.max(targetLevel, demand));
+        allowance = Math.min(allowance, AllocationPolicy.toAllowance(Math.max(targetLevel, idle)));
+    }
+
+    void returnSurplus(long level) {
+        if (idle > level) {
+            returning += idle - level;
+            idle = level;
+            refillCeiling = Math.min(refillCeiling, idle);
+        }
+    }
+
+    /** Forgets all credit and protocol state, as at the start of an epoch. */
+    void reset() {
+        idle = 0;
+        refillCeiling = 0;
+        allowance = 0;
+        returning = 0;
+        provisional = 0;
+        isProvisionalReported = false;
+        uncollectedTotal = 0;
+        grantedTotal = 0;
+        returnedTotal = 0;
+        denialThreshold = NO_DENIAL;
+        shortage = null;
+        requestTimeNs = NO_REQUEST;
+        allocationNumber = 0;
+        isReturnDue = false;
+        reportedDemand = 0;
+        reportedEstimate = 0;
+    }
+
+    /** Returns whether a sweep could recover more than the ledger assumes. */
+    boolean exceedsReportedBound() {
+        return estimate > reportedEstimate && estimate - reportedEstimate > allowance - idle;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(resource);
+        output.writeLong(idle);
+        output.writeLong(refillCeiling);
+        output.writeLong(allowance);
+        output.writeLong(peakClaim);
+        output.writeLong(netDemand);
+        output.writeLong(demandWindow);
+        output.writeLong(grossDemand);
+        output.writeLong(grantedTotal);
+        output.writeLong(returnedTotal);
+        output.writeLong(denialThreshold);
+        output.writeLong(requestTimeNs);
+        output.writeLong(requestedClaim);
+        output.writeLong(requestedDemand);
+        output.writeLong(queuedAmount);
+        output.writeBoolean(shortage != null);
+        if (shortage != null) {
+            shortage.writeSnapshot(output);
+        }
+        output.writeInt(allocationNumber);
+        output.writeLong(requestCount);
+        output.writeLong(firstDemandWindow);
+        output.writeLong(reportedDemand);
+        output.writeBoolean(isReportDue);
+        boolean hasDenial = denialRequestTimeNs != 0 || repeatChargeEndNs != 0;
+        output.writeBoolean(hasDenial);
+        if (hasDenial) {
+            Snapshots.writeLongs(output, denialRequestTimeNs, repeatChargeEndNs);
+        }
+        boolean hasRareFields = provisional != 0
+                || isProvisionalReported
+                || returning != 0
+                || isReturnDue
+                || uncollectedTotal != 0
+                || estimate != 0
+                || reportedEstimate != 0;
+        output.writeBoolean(hasRareFields);
+        if (hasRareFields) {
+            output.writeLong(provisional);
+            output.writeBoolean(isProvisionalReported);
+            output.writeLong(returning);
+            output.writeBoolean(isReturnDue);
+            Snapshots.writeLongs(output, uncollectedTotal, estimate, reportedEstimate);
+        }
+    }
+
+    static Slice readSnapshot(DataInput input) throws IOException {
+        Slice slice = new Slice();
+        slice.resource = input.readLong();
+        slice.idle = input.readLong();
+        slice.refillCeiling = input.readLong();
+        slice.allowance = input.readLong();
+        slice.peakClaim = input.readLong();
+        slice.netDemand = input.readLong();
+        slice.demandWindow = input.readLong();
+        slice.grossDemand = input.readLong();
+        slice.grantedTotal = input.readLong();
+        slice.returnedTotal = input.readLong();
+        slice.denialThreshold = input.readLong();
+        slice.requestTimeNs = input.readLong();
+        slice.requestedClaim = input.readLong();
+        slice.requestedDemand = input.readLong();
+        slice.queuedAmount = input.readLong();
+        slice.shortage = input.readBoolean() ? ClaimBudget.readSnapshot(input) : null;
+        slice.allocationNumber = input.readInt();
+        slice.requestCount = input.readLong();
+        slice.firstDemandWindow = input.readLong();
+        slice.reportedDemand = input.readLong();
+        slice.isReportDue = input.readBoolean();
+        if (input.readBoolean()) {
+
+            slice.denialRequestTimeNs = input.readLong();
+            slice.repeatChargeEndNs = input.readLong();
+        }
+        if (input.readBoolean()) {
+            slice.provisional = input.readLong();
+            slice.isProvisionalReported = input.readBoolean();
+            slice.returning = input.readLong();
+            slice.isReturnDue = input.readBoolean();
+            slice.uncollectedTotal = input.readLong();
+            slice.estimate = input.readLong();
+            slice.reportedEstimate = input.readLong();
+        }
+        return slice;
+    }
+}

@@ -1,0 +1,2 @@
+/** The lender's side of the escrow protocol: pools, loans and rebalancing. */
+package io.tidemark.escrow.lender;

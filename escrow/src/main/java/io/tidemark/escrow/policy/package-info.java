@@ -1,0 +1,2 @@
+/** The sizes and times that holders and lenders share. */
+package io.tidemark.escrow.policy;

@@ -1,0 +1,2 @@
+/** The fields of FIX messages and their validation. */
+package io.tidemark.fix.message;

@@ -1,0 +1,101 @@
+package io.tidemark.fix.orders;
+
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.SideValues;
+import io.tidemark.fix.state.ClOrdId;
+import io.tidemark.fix.state.FixOrder;
+import io.tidemark.fix.state.FixSession;
+import io.tidemark.fix.state.GatewayLookup;
+import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.reference.ReferenceData;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Turns each account event into reports for the session that entered the order and for the member's drop copies. */
+public final class EventRouter {
+    private final GatewayLookup lookup;
+    private final AccountNames accountNames;
+    private final Reports reports;
+    private final FixOrder binaryOrder = new FixOrder();
+
+    /** Of the current event, if it answers a cancel or a replace of a FIX session. */
+    private @Nullable ClOrdId origClOrdId;
+
+    public EventRouter(GatewayLookup lookup, AccountNames accountNames, Reports reports) {
+        this.lookup = lookup;
+        this.accountNames = accountNames;
+        this.reports = reports;
+    }
+
+    public void routeEvent(List<FixSession> memberSessions, AccountEventDecoder event) {
+        boolean isReplaceReject = event.eventType() == EventType.REPLACE_REJECTED;
+        if (isReplaceReject || event.eventType() == EventType.CANCEL_REJECTED) {
+            for (int index = 0; index < memberSessions.size() && event.requestId() < 0; index++) {
+                reportCancelReject(memberSessions.get(index), event, isReplaceReject);
+            }
+            return;
+        }
+        FixOrder order = null;
+        origClOrdId = null;
+        for (int index = 0; index < memberSessions.size() && order == null && event.orderId() < 0; index++) {
+            order = reportToOwner(memberSessions.get(index), event);
+        }
+        for (int index = 0; index < memberSessions.size(); index++) {
+            if (memberSessions.get(index).isDropCopy) {
+                order = order != null ? order : describeBinaryOrder(event);
+                reports.sendExecution(memberSessions.get(index), order, origClOrdId, event);
+            }
+        }
+    }
+
+    private void reportCancelReject(FixSession session, AccountEventDecoder event, boolean isReplace) {
+        ClOrdId answeredId = session.orders.takeRequest(event.requestId());
+        if (answeredId != null) {
+            session.orders.retireId(answeredId);
+            FixOrder order = answeredId.getOrder();
+            reports.sendCancelReject(session, order, answeredId, order.getClOrdId(), isReplace, event.reason());
+        }
+    }
+
+    /** Returns the order with the event applied, or null if it is not one of the session's. */
+    private @Nullable FixOrder reportToOwner(FixSession session, AccountEventDecoder event) {
+        FixOrder order = session.orders.findLiveOrder(event.orderId());
+        ClOrdId answeredId = session.orders.takeRequest(event.requestId());
+        // A binary client's new order with the same negative id is rejected, which says nothing about this order.
+        if (order == null || (answeredId == null && event.eventType() == EventType.REJECTED)) {
+            return null;
+        }
+        if (answeredId != null && answeredId.requestId != order.orderId) {
+            origClOrdId = order.getClOrdId();
+            session.orders.retireId(origClOrdId);
+            order.clOrdId = answeredId;
+        }
+        applyEvent(order, event);
+        if (order.hasEnded()) {
+            session.orders.retireOrder(order);
+        }
+        if (!session.isDropCopy) {
+            reports.sendExecution(session, order, origClOrdId, event);
+        }
+        return order;
+    }
+
+    private FixOrder describeBinaryOrder(AccountEventDecoder event) {
+        ReferenceData referenceData = lookup.getReferenceData();
+        FixOrder order = binaryOrder.reset(
+                accountNames.getName(event.account()),
+                event.contract() < 0
+                        ? "[N/A]"
+                        : referenceData.getContract(event.contract()).name(),
+                event.side() == Side.BUY ? SideValues.Buy : SideValues.Sell);
+        order.orderId = event.orderId();
+        applyEvent(order, event);
+        return order;
+    }
+
+    private void applyEvent(FixOrder order, AccountEventDecoder event) {
+        boolean isRejected = event.eventType() == EventType.REJECTED;
+        order.applyEvent(event, isRejected ? null : lookup.findOrder(event.account(), event.orderId()));
+    }
+}

@@ -1,0 +1,2 @@
+/** Translates between FIX order messages and the gateway's requests and events. */
+package io.tidemark.fix.orders;

@@ -1,0 +1,26 @@
+package io.tidemark.fix.state;
+
+import io.tidemark.reference.ReferenceData;
+import org.jspecify.annotations.Nullable;
+
+/** What the FIX acceptor reads from its gateway. */
+public interface GatewayLookup {
+    /** The confirmed state of a live order. */
+    interface OrderState {
+        int getQuantity();
+
+        int getFilledQuantity();
+
+        /** Returns {@link Messages#NO_PRICE} for a market order. */
+        long getLimitPrice();
+
+        /** Returns the mean price of the filled lots, rounded toward zero, or 0 if there are none. */
+        long getAveragePrice();
+    }
+
+    ReferenceData getReferenceData();
+
+    /** During an event, returns the state that includes the event. */
+    @Nullable
+    OrderState findOrder(int account, long orderId);
+}

@@ -1,0 +1,2 @@
+/** The state of a FIX session and of its orders. */
+package io.tidemark.fix.state;

@@ -1,0 +1,2 @@
+/** Outbound messages, stored for resends. */
+package io.tidemark.fix.store;

@@ -1,0 +1,280 @@
+package io.tidemark.gateway.check;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidemark.escrow.holder.ClaimResult;
+import io.tidemark.gateway.credit.CreditCheck;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.AccountStates;
+import io.tidemark.gateway.state.Order;
+import io.tidemark.gateway.state.OrderTable;
+import io.tidemark.gateway.state.ParkedQueue;
+import io.tidemark.gateway.state.Request;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.replication.entry.StateMachine;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+
+/**
+ * The slow path. An account whose request waits for credit or a lease has a queue, in which its later new orders wait
+ * too, so that they are decided in order of arrival. A replace for which the slice has the funds overtakes the queue,
+ * unless it could add a trade in the contract of a queued request. Other accounts are not delayed.
+ */
+public final class ParkedRequests {
+    public static final int MAX_COUNT_PER_ACCOUNT = 1 << 14;
+    private static final int MAX_COUNT = 1 << 16;
+
+    /** Bounds a request's total wait in a queue that keeps moving, as a multiple of the park timeout. */
+    private static final int MAX_WAIT_FACTOR = 20;
+
+    private final Admission admission;
+    private final CreditCheck credit;
+    private final OrderTable orders;
+
+    private final Set<AccountState> parkedAccounts = new LinkedHashSet<>();
+    private int requestCount;
+
+    /** No later than the first timeout of a wait for a lease. */
+    private long leaseDeadlineNs = StateMachine.NO_DEADLINE;
+
+    private long parkTimeoutNs;
+    private long nowNs;
+
+    public ParkedRequests(Admission admission, CreditCheck credit, OrderTable orders) {
+        this.admission = admission;
+        this.credit = credit;
+        this.orders = orders;
+    }
+
+    public void beginEntry(long nowNs) {
+        this.nowNs = nowNs;
+        parkTimeoutNs = credit.getParkTimeoutNs();
+    }
+
+    public int getRequestCount() {
+        return requestCount;
+    }
+
+    /** Decides the request if it need not wait. Returns false if it was parked, so that the caller cannot reuse it. */
+    public boolean decideOrPark(Request request, AccountState account) {
+        request.arrivalNs = nowNs;
+        request.creditDeadlineNs = nowNs + parkTimeoutNs;
+        request.isOvertaking = account.queue != null && request.isReplace && canOvertake(request, account);
+        boolean isDecided = (account.queue == null || request.isOvertaking) && admission.tryDecide(request, account);
+        request.isOvertaking = false;
+        if (isDecided) {
+            return true;
+        }
+        // An account's first request may always wait, so that the queues of others cannot cause its rejection.
+        if (account.queue != null
+                && !hasCapacity(account, /* limitFactor= */ 1)
+                && !(admission.isReduction(request, account) && hasCapacity(account, /* limitFactor= */ 2))) {
+            admission.rejectRequest(request, account, admission.handleOverload(request, account));
+            return true;
+        }
+        if (account.queue != null) {
+            admission.announceClaim(request, account);
+        }
+        if (request.isReplace) {
+            request.contract = admission.findContract(request, account);
+        }
+        enqueueRequest(request, account);
+        scheduleLeaseTimeout(account);
+        return false;
+    }
+
+    public void onClaimResolved(AccountState account, ClaimResult result) {
+        ParkedQueue queue = getQueue(account);
+        if (result != ClaimResult.UNAVAILABLE) {
+            queue.progressTimeNs = nowNs;
+        }
+        Reason outcome = credit.completeClaim(queue.getFirst(), result);
+        if (outcome != Reason.NONE) {
+            Request request = queue.getFirst();
+            request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
+            if (!admission.tryDecideWithoutCredit(request, account, outcome)) {
+                scheduleLeaseTimeout(account);
+                return;
+            }
+            dequeueRequest(request, account);
+        }
+        resumeQueue(account);
+    }
+
+    /** Returns until when the account's claim waits on after its timeout. */
+    public long extendDeadline(AccountState account) {
+        ParkedQueue queue = getQueue(account);
+        long arrivalNs = queue.getFirst().arrivalNs;
+        return Math.min(
+                credit.extendDeadline(account, Math.max(arrivalNs, queue.progressTimeNs)),
+                arrivalNs + MAX_WAIT_FACTOR * parkTimeoutNs);
+    }
+
+    /** Evaluates the requests that wait for a lease, a step's permit or a conversion again. */
+    public void retryLeaseWaits() {
+        if (leaseDeadlineNs == StateMachine.NO_DEADLINE) {
+            return;
+        }
+        leaseDeadlineNs = StateMachine.NO_DEADLINE;
+        for (AccountState account : List.copyOf(parkedAccounts)) {
+            if (isWaitingForLease(account)) {
+                getQueue(account).progressTimeNs = nowNs;
+                resumeQueue(account);
+            }
+        }
+    }
+
+    /** Rejects the parked requests of one order. */
+    public void rejectOrder(AccountState account, long orderId, Reason reason) {
+        if (account.queue != null) {
+            rejectAndResume(account.queue.listRequests(orderId), account, reason);
+        }
+    }
+
+    /** Rejects the parked requests that {@code filter} selects. */
+    public void rejectMatchingRequests(BiPredicate<AccountState, Request> filter, Reason reason) {
+        rejectMatchingRequests(account -> true, filter, reason);
+    }
+
+    /** Visits only the requests of the accounts that {@code accountFilter} selects. */
+    public void rejectMatchingRequests(
+            Predicate<AccountState> accountFilter, BiPredicate<AccountState, Request> filter, Reason reason) {
+        for (AccountState account :
+                parkedAccounts.stream().filter(accountFilter).toList()) {
+            List<Request> requests = getQueue(account).listRequests().stream()
+                    .filter(request -> filter.test(account, request))
+                    .toList();
+            rejectAndResume(requests, account, reason);
+        }
+    }
+
+    public void endEntry() {
+        if (nowNs >= leaseDeadlineNs) {
+            retryLeaseWaits();
+        }
+    }
+
+    public long getNextDeadlineNs() {
+        return leaseDeadlineNs;
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        output.writeLong(leaseDeadlineNs);
+        Snapshots.writeEach(output, parkedAccounts, account -> {
+            output.writeInt(account.index);
+            Snapshots.writeEach(output, getQueue(account).listRequests(), request -> request.writeSnapshot(output));
+            output.writeLong(getQueue(account).progressTimeNs);
+        });
+    }
+
+    public void readSnapshot(DataInput input, AccountStates accounts) throws IOException {
+        leaseDeadlineNs = input.readLong();
+        Snapshots.readEach(input, () -> {
+            AccountState account = accounts.getAccount(input.readInt());
+            Snapshots.readEach(input, () -> {
+                Request request = new Request();
+                request.readSnapshot(input, account);
+                enqueueRequest(request, account);
+            });
+            getQueue(account).progressTimeNs = input.readLong();
+        });
+    }
+
+    private boolean canOvertake(Request replace, AccountState account) {
+        ParkedQueue queue = getQueue(account);
+        Order order = orders.findOrder(account.index, replace.orderId);
+        return !queue.hasRequests(replace.orderId)
+                && (order == null
+                        || !queue.hasRequestsInContract(order.contract)
+                        || !order.canTradeMore(replace.quantity, replace.price));
+    }
+
+    private boolean hasCapacity(AccountState account, int limitFactor) {
+        return requestCount < limitFactor * MAX_COUNT
+                && getQueue(account).getLength() < limitFactor * MAX_COUNT_PER_ACCOUNT;
+    }
+
+    private void enqueueRequest(Request request, AccountState account) {
+        if (account.queue == null) {
+            account.queue = new ParkedQueue();
+            parkedAccounts.add(account);
+        }
+
+        account.queue.add(request);
+        requestCount++;
+    }
+
+    private void dequeueRequest(Request request, AccountState account) {
+        getQueue(account).remove(request);
+        requestCount--;
+    }
+
+    private void rejectRequest(Request request, AccountState account, Reason reason) {
+        dequeueRequest(request, account);
+        admission.endAnnouncement(request, account);
+        admission.rejectRequest(request, account, reason);
+    }
+
+    /** {@code requests} are in queue order. */
+    private void rejectAndResume(List<Request> requests, AccountState account, Reason reason) {
+        boolean includesFirst =
+                !requests.isEmpty() && requests.get(0) == getQueue(account).getFirst();
+        for (Request request : requests) {
+            rejectRequest(request, account, reason);
+        }
+        if (includesFirst) {
+            resumeQueue(account);
+        }
+    }
+
+    /** Decides the account's requests until one has to wait. The first must have no pending claim. */
+    private void resumeQueue(AccountState account) {
+        ParkedQueue queue = getQueue(account);
+        while (queue.getLength() > 0) {
+            Request request = queue.getFirst();
+            admission.endAnnouncement(request, account);
+            request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
+            if (!admission.tryDecide(request, account)) {
+                scheduleLeaseTimeout(account);
+                return;
+            }
+            dequeueRequest(request, account);
+        }
+        account.queue = null;
+        parkedAccounts.remove(account);
+    }
+
+    /**
+     * The timeout starts again with each response of the ledger, so a burst whose orders each need a round trip is not
+     * rejected for its length. Without answers it runs from the arrival, so a whole queue fails within one timeout.
+     */
+    private long computeCreditDeadlineNs(Request request, ParkedQueue queue) {
+        return Math.min(
+                Math.max(request.arrivalNs, queue.progressTimeNs) + parkTimeoutNs,
+                request.arrivalNs + MAX_WAIT_FACTOR * parkTimeoutNs);
+    }
+
+    private void scheduleLeaseTimeout(AccountState account) {
+        if (isWaitingForLease(account)) {
+            long timeoutNs = getQueue(account).getFirst().arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
+            // A replace that waits for its order's conversion has no timeout, but its engine may become unresponsive.
+            timeoutNs = timeoutNs > nowNs ? timeoutNs : nowNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
+            leaseDeadlineNs = Math.min(leaseDeadlineNs, timeoutNs);
+        }
+    }
+
+    private static boolean isWaitingForLease(AccountState account) {
+        return getQueue(account).getFirst().claimedCents == 0;
+    }
+
+    private static ParkedQueue getQueue(AccountState parkedAccount) {
+        return requireNonNull(parkedAccount.queue);
+    }
+}

@@ -1,0 +1,2 @@
+/** The admission of new orders and replaces. */
+package io.tidemark.gateway.check;

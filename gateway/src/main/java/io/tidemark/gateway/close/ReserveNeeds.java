@@ -1,0 +1,275 @@
+package io.tidemark.gateway.close;
+
+import static io.tidemark.reference.model.MarginMath.capCents;
+
+import io.tidemark.escrow.holder.Holder;
+import io.tidemark.gateway.credit.SampledMargins;
+import io.tidemark.gateway.order.ConfirmedPositions;
+import io.tidemark.gateway.order.FurtherLots;
+import io.tidemark.gateway.order.OrderRequirement;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.Contracts;
+import io.tidemark.gateway.state.GatewayMember;
+import io.tidemark.gateway.state.Order;
+import io.tidemark.gateway.state.OrderTable;
+import io.tidemark.gateway.state.Positions;
+import io.tidemark.gateway.state.UnconfirmedRequest;
+import io.tidemark.margin.CreditRanges;
+import io.tidemark.margin.LinearBounds;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes the <em>need</em> of an account: an upper bound of the hedge credit that its orders can remove from its confirmed positions,
+ * less the margin that the shard retains from their fills. It moves no funds and sends nothing.
+ */
+public final class ReserveNeeds {
+    /** The need of an account with more orders counts their retained margin only with a bisection. */
+    private static final int MAX_VISITED_ORDER_COUNT = 16;
+
+    // In place of the key of a bisected order.
+    public static final long NO_LEG = 0;
+    public static final long FURTHER_LEG = -1;
+
+    /** The ranges of an account with at most this many held and ordered contracts take about as long as the update of its linear need. */
+    private static final int MAX_SMALL_ENTRY_COUNT = 16;
+
+    // A bisection uses a member's budget of log time by the size of its account. That allows it a few percent of a
+    // core.
+    private static final long ENTRY_CHARGE_NS = TimeUnit.MICROSECONDS.toNanos(20);
+    private static final long ORDER_CHARGE_NS = TimeUnit.MICROSECONDS.toNanos(1);
+    private static final long MAX_CHARGE_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final Holder holder;
+    private final Contracts contracts;
+    private final SampledMargins margins;
+    private final ConfirmedPositions confirmed;
+    private final Positions positions;
+    private final OrderTable orders;
+    private final OrderRequirement exposure = new OrderRequirement();
+
+    /** Not replicated. */
+    private long evaluationCount;
+
+    public ReserveNeeds(
+            Holder holder,
+            Contracts contracts,
+            SampledMargins margins,
+            ConfirmedPositions confirmed,
+            Positions positions,
+            OrderTable orders) {
+        this.holder = holder;
+        this.contracts = contracts;
+        this.margins = margins;
+        this.confirmed = confirmed;
+        this.positions = positions;
+        this.orders = orders;
+    }
+
+    public long getEvaluationCount() {
+        return evaluationCount;
+    }
+
+    /** Returns false if the account's member has used up its budget. */
+    boolean tryChargeBisection(AccountState account, long nowNs) {
+        GatewayMember member = account.member;
+        if (member.bisectionChargeEndNs >= nowNs + MAX_CHARGE_NS) {
+            return false;
+        }
+        member.bisectionChargeEndNs = Math.max(member.bisectionChargeEndNs, nowNs)
+                + countEntries(account) * ENTRY_CHARGE_NS
+                + account.orderCount * ORDER_CHARGE_NS;
+        return true;
+    }
+
+    /** Returns whether {@link #computeNeed} counts the retained margin. */
+    private static boolean countsRetention(AccountState account, long bisectedKey) {
+        return bisectedKey != NO_LEG || account.orderCount <= MAX_VISITED_ORDER_COUNT;
+    }
+
+    /** Returns the linear need of a large account with further lots whose bound is {@code addedBound}. It takes constant time. */
+    static long computeLinearNeed(AccountState account, long addedBound) {
+        long bound = account.orderedBound + addedBound;
+        return bound == 0 ? 0 : Math.min(account.hedgeCredit, account.linearSlack + bound);
+    }
+
+    boolean isLarge(AccountState account) {
+        return countEntries(account) > MAX_SMALL_ENTRY_COUNT;
+    }
+
+    /** Returns whether the credit of the confirmed positions depends on a stale mark. */
+    boolean hasStaleLots(AccountState account) {
+        PositionStore lots = confirmed.getLots();
+        for (int entry = 0; margins.getStaleCount() > 0 && entry < lots.getEntryCount(account.index); entry++) {
+            int contract = lots.getEntryContract(account.index, entry);
+            if (margins.getRanges().getMinMargin(contract) < margins.getRanges().getMaxMargin(contract)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns what stale marks add to the greatest credit of the confirmed positions, beyond their credit at the latest marks. */
+    long computeExcessCredit(AccountState account) {
+        if (!hasStaleLots(account)) {
+            return 0;
+        }
+        long credit = contracts.getPortfolio().computeOffsetMargin(confirmed.getLots(), account.index);
+        return Math.max(0, loadPositions(account).getMaxCredit() - Math.max(0, credit));
+    }
+
+    /** Starts a computation on the confirmed positions, without any order. */
+    CreditRanges loadPositions(AccountState account) {
+        evaluationCount++;
+        CreditRanges ranges = margins.getCreditRanges();
+        ranges.loadPositions(confirmed.getLots(), account.index);
+        account.hedgedProducts = ranges.getHedgedProducts();
+        return ranges;
+    }
+
+    /** Caches the figures of {@link #computeLinearNeed}. It follows {@link #loadPositions}, and the account has no unconfirmed fills. */
+    void updateLinearFigures(AccountState account) {
+        CreditRanges ranges = margins.getCreditRanges();
+        LinearBounds bounds = margins.getLinearBounds();
+        PositionStore lots = confirmed.getLots();
+        account.marginVersion = margins.getVersion();
+        account.hedgeCredit = ranges.getMaxCredit();
+        account.isLarge = account.hasConfirmedLots && isLarge(account);
+        account.linearSlack =
+                account.isLarge ? bounds.computeSlack(lots, account.index, ranges.getMaxSpreadCredit()) : 0;
+        account.orderedBound = account.isLarge
+                ? capCents(bounds.sumBounds(positions.getClosingLots(), /* isOpening= */ false, account.index)
+                        + bounds.sumBounds(positions.getOpeningLots(), /* isOpening= */ true, account.index))
+                : 0;
+    }
+
+    /**
+     * Returns the need of the live orders and of {@code further}. It follows {@link #loadPositions}.
+     *
+     * @param bisectedKey the key of the order whose leg is bisected, {@link #FURTHER_LEG} or {@link #NO_LEG}
+     */
+    long computeNeed(AccountState account, @Nullable FurtherLots further, long bisectedKey) {
+        CreditRanges ranges = margins.getCreditRanges();
+        if (ranges.getMaxCredit() == 0) {
+            return 0;
+        }
+        if (bisectedKey == FURTHER_LEG && further != null) {
+            ranges.selectLeg(further.contract, further.isLong, further.isOpening);
+        }
+        addOrders(ranges, bisectedKey, positions.getClosingLots(), positions.getOpeningLots());
+        boolean countsRetention = countsRetention(account, bisectedKey);
+        if (countsRetention && positions.getClosingLots().getEntryCount(account.index) > 0) {
+            for (Order order = orders.findFirstOrder(account); order != null; order = orders.findNextOrder(order)) {
+                // The shard retains nothing for a fenced epoch.
+                if (!order.isOpening && order.lotMargin < 0 && order.epoch == holder.getEpoch()) {
+                    addRetention(ranges, order, further != null && further.replaced == order ? further : null);
+                }
+            }
+        }
+        if (further != null) {
+            addFurtherLots(ranges, further, countsRetention);
+        }
+        return ranges.computeReserve();
+    }
+
+    /** Returns the need of the new order {@code further} without any other order. */
+    long computeOwnNeed(AccountState account, FurtherLots further) {
+        CreditRanges ranges = loadPositions(account);
+        addFurtherLots(ranges, further, /* canRetain= */ true);
+        return ranges.computeReserve();
+    }
+
+    /**
+     * Returns the <em>relaxed</em> need of the live orders, in which every close retains what it would if it were entered now. It bisects
+     * the leg of the order with the largest bound unless the account has a bisected order. It follows {@link #loadPositions}, and visits all orders.
+     */
+    long computeRelaxedNeed(AccountState account) {
+        var retentions = new PositionStore();
+        List<Order> liveOrders = orders.streamOrders(account).toList();
+        liveOrders.forEach(order -> addRetention(order, /* sign= */ 1, retentions));
+        if (account.bisectedOrderKey == NO_LEG) {
+            account.bisectedOrderKey = liveOrders.stream()
+                    .max(Comparator.comparingLong(order ->
+                            margins.getLinearBounds().computeBound(order.contract, order.isOpening, order.heldLots)))
+                    .map(order -> order.key)
+                    .orElse(NO_LEG);
+        }
+        return computeRelaxedNeed(account, positions.getClosingLots(), positions.getOpeningLots(), retentions);
+    }
+
+    /** Like {@link #computeRelaxedNeed(AccountState)}, for some of the orders. */
+    long computeRelaxedNeed(
+            AccountState account, PositionStore closingLots, PositionStore openingLots, PositionStore retentions) {
+        CreditRanges ranges = margins.getCreditRanges();
+        addOrders(ranges, account.bisectedOrderKey, closingLots, openingLots);
+        ranges.addRetentions(retentions);
+        return ranges.computeReserve();
+    }
+
+    /** Adds the cents that {@code order} retains in a relaxed need to {@code retentions}, or removes them if {@code sign} is -1. */
+    void addRetention(Order order, long sign, PositionStore retentions) {
+        if (!order.isOpening) {
+            long lotCents = -exposure.computeFigures(order).getMaxLotMargin();
+            // An outdated mark proves nothing about a loss.
+            if (margins.isCurrent(order.contract)) {
+                lotCents = Math.max(lotCents, -contracts.computeUncoveredLoss(order));
+            }
+            lotCents = Math.max(0, Math.min(lotCents, margins.getRanges().getMinMargin(order.contract)));
+            long cents = capCents(MarginMath.multiplySaturated(order.heldLots, lotCents));
+            retentions.addLots(order.account, order.contract, order.isLongSide(), sign * cents);
+        }
+    }
+
+    private int countEntries(AccountState account) {
+        return confirmed.getLots().getEntryCount(account.index)
+                + positions.getClosingLots().getEntryCount(account.index)
+                + positions.getOpeningLots().getEntryCount(account.index);
+    }
+
+    private void addOrders(
+            CreditRanges ranges, long bisectedKey, PositionStore closingLots, PositionStore openingLots) {
+        if (bisectedKey > NO_LEG) {
+            Order bisected = orders.getByKey(bisectedKey);
+            ranges.selectLeg(bisected.contract, bisected.isLongSide(), bisected.isOpening);
+        }
+        ranges.addOrders(closingLots, /* isOpening= */ false);
+        ranges.addOrders(openingLots, /* isOpening= */ true);
+    }
+
+    private static void addFurtherLots(CreditRanges ranges, FurtherLots further, boolean canRetain) {
+        ranges.addOrder(further.contract, further.isLong, further.isOpening, further.lots);
+        if (canRetain && further.replaced == null && further.lotMargin < 0) {
+            ranges.addRetention(further.contract, further.isLong, further.lots, -further.lotMargin, 0, 0);
+        }
+    }
+
+    /** From the first unconfirmed version that retains less than the confirmed one, any version can have had fills with that less. */
+    private static void addRetention(CreditRanges ranges, Order close, @Nullable FurtherLots further) {
+        long maxLotMargin = close.lotMargin;
+        int lowLots = 0;
+        for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {
+            if (version.kind == UnconfirmedRequest.Kind.AMENDMENT && !version.isOpening) {
+                maxLotMargin = Math.max(maxLotMargin, version.lotMargin);
+                lowLots =
+                        maxLotMargin > close.lotMargin ? Math.max(lowLots, version.quantity - close.filledQuantity) : 0;
+            }
+        }
+        int lots = close.heldLots;
+        if (further != null && !further.isOpening) {
+            maxLotMargin = Math.max(maxLotMargin, further.lotMargin);
+            lowLots = maxLotMargin > close.lotMargin ? Math.max(lowLots, further.openQuantity) : 0;
+            lots += further.lots;
+        }
+        ranges.addRetention(
+                close.contract,
+                close.isLongSide(),
+                lots,
+                Math.max(0, -close.lotMargin),
+                Math.min(lots, lowLots),
+                Math.max(0, -maxLotMargin));
+    }
+}

@@ -1,0 +1,2 @@
+/** The funding of orders that close a position. */
+package io.tidemark.gateway.close;

@@ -1,0 +1,154 @@
+package io.tidemark.gateway.credit;
+
+import io.tidemark.gateway.state.Contracts;
+import io.tidemark.gateway.state.Order;
+import io.tidemark.gateway.state.UnconfirmedRequest;
+import io.tidemark.protocol.FixedMessage;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.wire.AmendOrderEncoder;
+import io.tidemark.protocol.wire.EnableCancelOnDisconnectEncoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
+import io.tidemark.protocol.wire.PlaceOrderEncoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RemoveOrderEncoder;
+import io.tidemark.protocol.wire.RemoveOrdersEncoder;
+import io.tidemark.protocol.wire.ReservationReleaseEncoder;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.settings.OrderSelection;
+import io.tidemark.replication.channel.Outbox;
+import java.util.BitSet;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Sends orders to the engines that own their contracts. */
+public final class EngineChannels {
+    private final GroupLayout layout;
+    private final Outbox outbox;
+    private final Contracts contracts;
+    private final MarkProbes markProbes;
+
+    /** Takes a client id. */
+    private final LongPredicate cancelsOnDisconnect;
+
+    private final FixedMessage<PlaceOrderEncoder> place;
+    private final FixedMessage<AmendOrderEncoder> amend;
+    private final FixedMessage<RemoveOrderEncoder> remove;
+    private final FixedMessage<RemoveOrdersEncoder> removeSelection;
+    private final FixedMessage<ReservationReleaseEncoder> release;
+    private final FixedMessage<EnableCancelOnDisconnectEncoder> enableCancelOnDisconnect;
+
+    public EngineChannels(
+            GroupLayout layout,
+            Contracts contracts,
+            Outbox outbox,
+            MarkProbes markProbes,
+            LongPredicate cancelsOnDisconnect) {
+        this.layout = layout;
+        this.cancelsOnDisconnect = cancelsOnDisconnect;
+        this.contracts = contracts;
+        this.outbox = outbox;
+        this.markProbes = markProbes;
+        place = new FixedMessage<>(new PlaceOrderEncoder(), outbox);
+        amend = new FixedMessage<>(new AmendOrderEncoder(), outbox);
+        remove = new FixedMessage<>(new RemoveOrderEncoder(), outbox);
+        removeSelection = new FixedMessage<>(new RemoveOrdersEncoder(), outbox);
+        release = new FixedMessage<>(new ReservationReleaseEncoder(), outbox);
+        enableCancelOnDisconnect = new FixedMessage<>(new EnableCancelOnDisconnectEncoder(), outbox);
+    }
+
+    public boolean isResponsive(int contract) {
+        return markProbes.isCurrent(contract);
+    }
+
+    /** See {@link MarkProbes#requestMarks}. */
+    public boolean requestMarks(int contract, long arrivalNs) {
+        return markProbes.requestMarks(contract, arrivalNs);
+    }
+
+    public boolean cancelsOnDisconnect(Order order) {
+        return cancelsOnDisconnect.test(order.clientId);
+    }
+
+    public void sendPlace(Order order, long protectionPrice, Reason refusal) {
+        place.getEncoder()
+                .orderKey(order.key)
+                .price(protectionPrice)
+                .lotMargin(order.lotMargin)
+                .account(order.account)
+                .contract(order.contract)
+                .quantity(order.quantity)
+                .epoch(order.epoch)
+                .side(order.getSide())
+                .effect(order.getEffect())
+                .timeInForce(order.canRest() ? TimeInForce.DAY : TimeInForce.IOC)
+                .cancelOnDisconnect(cancelsOnDisconnect(order) ? Flag.TRUE : Flag.FALSE)
+                .gatewayQuantity(order.gatewayQuantity)
+                .refusal(refusal)
+                .reservableRequestId(order.getReservableRequestId());
+        place.sendTo(contracts.getEngineGroup(order.contract));
+    }
+
+    public void sendAmend(Order order, UnconfirmedRequest version, Reason refusal) {
+        amend.getEncoder()
+                .orderKey(order.key)
+                .price(version.price)
+                .lotMargin(version.lotMargin)
+                .quantity(version.quantity)
+                .gatewayQuantity(version.gatewayQuantity)
+                .effect(version.getEffect())
+                .refusal(refusal);
+        amend.sendTo(contracts.getEngineGroup(order.contract));
+    }
+
+    /** Sends nothing if the order is being cancelled already. */
+    public void requestRemoval(Order order, Reason reason) {
+        if (!order.isBeingCancelled()) {
+            order.setCancelReason(reason);
+            remove.getEncoder().orderKey(order.key);
+            remove.sendTo(contracts.getEngineGroup(order.contract));
+        }
+    }
+
+    public void sendCancelOnDisconnect(Order order) {
+        enableCancelOnDisconnect.getEncoder().orderKey(order.key);
+        enableCancelOnDisconnect.sendTo(contracts.getEngineGroup(order.contract));
+    }
+
+    public void sendRelease(LotsReservedDecoder reservation) {
+        release.getEncoder()
+                .requestId(reservation.requestId())
+                .epoch(reservation.epoch())
+                .account(reservation.account())
+                .contract(reservation.contract())
+                .quantity(reservation.quantity())
+                .side(reservation.side());
+        release.sendTo(contracts.getEngineGroup(reservation.contract()));
+    }
+
+    /** Returns the groups of the receivers, or null if an engine was left out because it is unresponsive. */
+    public @Nullable BitSet sendSelection(OrderSelection selection, Reason reason) {
+        removeSelection
+                .getEncoder()
+                .party(selection.party())
+                .contract(selection.contract())
+                .partyType(selection.partyType())
+                .side(selection.side())
+                .reason(reason);
+        var receivers = new BitSet();
+        boolean isComplete = true;
+        for (int engine = 0; engine < layout.engineCount(); engine++) {
+            int group = layout.getEngineGroup(engine);
+            if (selection.contract() != OrderSelection.ALL && contracts.getEngineGroup(selection.contract()) != group) {
+                continue;
+            }
+            if (outbox.isResponsive(group)) {
+                removeSelection.sendTo(group);
+                receivers.set(group);
+            } else {
+                isComplete = false;
+            }
+        }
+        return isComplete ? receivers : null;
+    }
+}

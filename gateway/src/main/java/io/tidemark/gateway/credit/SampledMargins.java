@@ -1,0 +1,212 @@
+package io.tidemark.gateway.credit;
+
+import io.tidemark.gateway.state.Contracts;
+import io.tidemark.margin.CreditRanges;
+import io.tidemark.margin.LinearBounds;
+import io.tidemark.margin.MarginRanges;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Contract;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The lot margins by which close reserves are computed. They follow the marks at most once in an interval, so that an account's cached
+ * figures stay valid in between. A contract whose mark is stale counts at every price within its widest limits of the day.
+ */
+public final class SampledMargins {
+    private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final Contracts contracts;
+    private final EngineChannels engines;
+
+    private ReferenceData terms;
+    private MarginRanges ranges;
+    private LinearBounds linearBounds;
+    private CreditRanges creditRanges;
+
+    // By contract, the widest limits of the day.
+    private long[] lowerLimits = {};
+    private long[] upperLimits = {};
+
+    /** By contract, the mark of the latest sample. */
+    private long[] marks = {};
+
+    private long markChangeNs = Long.MIN_VALUE;
+    private long version;
+    private int staleCount;
+    private boolean hasNewMarks;
+
+    // When a sample is next due, and when new marks may cause one.
+    private long periodicSampleNs;
+    private long earliestSampleNs;
+
+    private long nowNs;
+
+    public SampledMargins(Contracts contracts, EngineChannels engines, ReferenceData referenceData) {
+        this.contracts = contracts;
+        this.engines = engines;
+        createCalculators(referenceData);
+        for (int contract = 0; contract < lowerLimits.length; contract++) {
+            marks[contract] = contracts.getMark(contract);
+            ranges.setPrices(contract, marks[contract], marks[contract]);
+        }
+        updateCalculators();
+    }
+
+    public void beginEntry(long logTimeNs) {
+        nowNs = logTimeNs;
+    }
+
+    public ReferenceData getTerms() {
+        return terms;
+    }
+
+    public MarginRanges getRanges() {
+        return ranges;
+    }
+
+    /** Returns whether the mark of {@code contract} is current. */
+    public boolean isCurrent(int contract) {
+        return engines.isResponsive(contract);
+    }
+
+    public LinearBounds getLinearBounds() {
+        return linearBounds;
+    }
+
+    public CreditRanges getCreditRanges() {
+        return creditRanges;
+    }
+
+    /** Returns a number that changes with the margins and the terms. */
+    public long getVersion() {
+        return version;
+    }
+
+    /** Returns the number of contracts whose marks were stale at the latest sample. */
+    public int getStaleCount() {
+        return staleCount;
+    }
+
+    /** Returns whether all marks are current, and no sample has found a change of one at or after {@code timeNs}. */
+    boolean areMarksConstantSince(long timeNs) {
+        if (hasNewMarks && markChangeNs < timeNs) {
+            sampleMarks();
+        }
+        sampleMarksIfDue();
+        return staleCount == 0 && markChangeNs < timeNs;
+    }
+
+    public void onMarksChanged() {
+        hasNewMarks = true;
+    }
+
+    /** Stale marks may be current again. */
+    public void onProbeResponse() {
+        periodicSampleNs = staleCount > 0 ? 0 : periodicSampleNs;
+    }
+
+    /** The marks may be of any age after the time that the log omits. */
+    public void onLeaderChange() {
+        periodicSampleNs = 0;
+    }
+
+    /** Follows {@link Contracts#applySettings}. The previous calculators keep the previous terms. */
+    public void applyTerms(ReferenceData referenceData) {
+        if (referenceData != terms) {
+            createCalculators(referenceData);
+            sampleMarks();
+            updateCalculators();
+            version++;
+        }
+    }
+
+    public void onDayClosed() {
+        widenLimits(/* keptCount= */ 0);
+    }
+
+    public void sampleMarksIfDue() {
+        if (nowNs >= periodicSampleNs || (hasNewMarks && nowNs >= earliestSampleNs)) {
+            sampleMarks();
+        }
+    }
+
+    public void sampleMarks() {
+        boolean hasChanged = false;
+        staleCount = 0;
+        for (int contract = 0; contract < lowerLimits.length; contract++) {
+            long mark = contracts.getMark(contract);
+            markChangeNs = mark == marks[contract] ? markChangeNs : nowNs;
+            marks[contract] = mark;
+            if (terms.isExpired(contract) || engines.isResponsive(contract)) {
+                hasChanged |= ranges.setPrices(contract, mark, mark);
+            } else {
+                staleCount++;
+                hasChanged |= ranges.setPrices(
+                        contract, Math.min(mark, lowerLimits[contract]), Math.max(mark, upperLimits[contract]));
+            }
+        }
+        hasNewMarks = false;
+        periodicSampleNs = nowNs + INTERVAL_NS;
+        if (hasChanged) {
+            earliestSampleNs = periodicSampleNs;
+            updateCalculators();
+            version++;
+        }
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        ranges.writeTo(output);
+        Snapshots.writeLongs(output, lowerLimits);
+        Snapshots.writeLongs(output, upperLimits);
+        Snapshots.writeLongs(output, marks);
+        Snapshots.writeLongs(output, markChangeNs, version, periodicSampleNs, earliestSampleNs);
+        output.writeInt(staleCount);
+        output.writeBoolean(hasNewMarks);
+    }
+
+    public void readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
+        createCalculators(referenceData);
+        ranges.readFrom(input);
+        Snapshots.readLongs(input, lowerLimits);
+        Snapshots.readLongs(input, upperLimits);
+        Snapshots.readLongs(input, marks);
+        markChangeNs = input.readLong();
+        version = input.readLong();
+        periodicSampleNs = input.readLong();
+        earliestSampleNs = input.readLong();
+        staleCount = input.readInt();
+        hasNewMarks = input.readBoolean();
+        updateCalculators();
+    }
+
+    private void createCalculators(ReferenceData referenceData) {
+        terms = referenceData;
+        ranges = new MarginRanges(terms);
+        linearBounds = new LinearBounds(ranges);
+        creditRanges = new CreditRanges(ranges);
+        marks = Arrays.copyOf(marks, terms.getContractCount());
+        widenLimits(lowerLimits.length);
+    }
+
+    /** Extends the limits of the first {@code keptCount} contracts to the current ones, and replaces the others. */
+    private void widenLimits(int keptCount) {
+        lowerLimits = Arrays.copyOf(lowerLimits, terms.getContractCount());
+        upperLimits = Arrays.copyOf(upperLimits, terms.getContractCount());
+        for (int index = 0; index < lowerLimits.length; index++) {
+            Contract contract = terms.getContract(index);
+            boolean isKept = index < keptCount;
+            lowerLimits[index] = Math.min(contract.lowerLimit(), isKept ? lowerLimits[index] : Long.MAX_VALUE);
+            upperLimits[index] = Math.max(contract.upperLimit(), isKept ? upperLimits[index] : Long.MIN_VALUE);
+        }
+    }
+
+    private void updateCalculators() {
+        linearBounds.updateBounds();
+        creditRanges.updateMargins();
+    }
+}

@@ -1,0 +1,2 @@
+/** The state transitions of an order, and the events that report them. */
+package io.tidemark.gateway.lifecycle;

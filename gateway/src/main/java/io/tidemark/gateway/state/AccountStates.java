@@ -1,0 +1,169 @@
+package io.tidemark.gateway.state;
+
+import io.tidemark.escrow.holder.Holder;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.settings.ExchangeSettings;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The accounts whose home is this gateway, and their members. */
+public final class AccountStates {
+    private final int gateway;
+    private final GroupLayout layout;
+    private final ExchangeSettings settings;
+    private final Holder holder;
+    private final LimitSlices limits;
+    private final List<AccountState> accounts = new ArrayList<>();
+    private final Map<Integer, GatewayMember> members = new TreeMap<>();
+    private final Map<Integer, Integer> limitRowsByGroup = new HashMap<>();
+
+    /** By exchange-wide index, with null for the accounts of other gateways. */
+    private AccountState[] accountsByIndex = {};
+
+    public AccountStates(int gateway, GroupLayout layout, ExchangeSettings settings, Holder holder) {
+        this.gateway = gateway;
+        this.layout = layout;
+        this.settings = settings;
+        this.holder = holder;
+        limits = new LimitSlices(holder, settings, settings.getReferenceData().getProductCount());
+        applySettings();
+    }
+
+    /** Returns the account, or null if {@code account} is not the index of one of this gateway's. */
+    public @Nullable AccountState findAccount(int account) {
+        return isInRange(account) ? accountsByIndex[account] : null;
+    }
+
+    /** Returns whether {@code account} is the index of an account of any gateway. */
+    public boolean isInRange(int account) {
+        return account >= 0 && account < accountsByIndex.length;
+    }
+
+    /** For {@code Prefetcher}: reads the accounts, whose indexes are in range, and returns a meaningless sum. */
+    public long loadAccounts(int[] accountIndexes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += accountsByIndex[accountIndexes[index]] == null ? 1 : 0;
+        }
+        for (int index = 0; index < count; index++) {
+            AccountState account = accountsByIndex[accountIndexes[index]];
+            sum += account == null ? 0 : account.loadFields();
+        }
+        return sum;
+    }
+
+    public AccountState getAccount(int account) {
+        return accountsByIndex[account];
+    }
+
+    /** Returns the accounts in index order. */
+    public List<AccountState> getAccounts() {
+        return accounts;
+    }
+
+    /** Returns the member, or null if it has no account on this gateway. */
+    public @Nullable GatewayMember findMember(int member) {
+        return members.get(member);
+    }
+
+    /** Returns the members in index order. */
+    public Collection<GatewayMember> getMembers() {
+        return members.values();
+    }
+
+    public LimitSlices getLimitSlices() {
+        return limits;
+    }
+
+    /** Returns the number of funds and position limits that the accounts can use. */
+    public long countResources() {
+        return members.size()
+                + 2L * settings.getReferenceData().getProductCount() * (members.size() + limitRowsByGroup.size());
+    }
+
+    /** Adds the accounts that are new in the settings, and copies the state of the kill switches. */
+    public void applySettings() {
+        ReferenceData referenceData = settings.getReferenceData();
+        limits.setProductCount(referenceData.getProductCount());
+        int knownCount = accountsByIndex.length;
+        if (knownCount < referenceData.getAccountCount()) {
+            accountsByIndex = Arrays.copyOf(accountsByIndex, referenceData.getAccountCount());
+        }
+        for (int account = knownCount; account < accountsByIndex.length; account++) {
+            if (referenceData.getAccountGateway(account) == gateway) {
+                addAccount(account, referenceData.getAccountMember(account), referenceData.getAccountGroup(account));
+            }
+        }
+        for (AccountState account : accounts) {
+            account.isBlocked = settings.isBlocked(account.index);
+        }
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        for (AccountState account : accounts) {
+            output.writeLong(account.lastSequence);
+            output.writeLong(account.lastOrderId);
+        }
+        for (GatewayMember member : members.values()) {
+            output.writeLong(member.frozen);
+            output.writeLong(member.checkCount);
+            output.writeLong(member.missCount);
+            output.writeLong(member.massCancelChargeEndNs);
+        }
+    }
+
+    /** The settings must be restored first. */
+    public void writePreviousDayOrderIds(DataOutput output) throws IOException {
+        Snapshots.writeEach(
+                output,
+                getAccounts().stream()
+                        .filter(account -> account.previousDayOrderId > 0)
+                        .toList(),
+                account -> {
+                    output.writeInt(account.index);
+                    output.writeLong(account.previousDayOrderId);
+                });
+    }
+
+    public void readPreviousDayOrderIds(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> getAccount(input.readInt()).previousDayOrderId = input.readLong());
+    }
+
+    public void readSnapshot(DataInput input) throws IOException {
+        applySettings();
+        for (AccountState account : accounts) {
+            account.lastSequence = input.readLong();
+            account.lastOrderId = input.readLong();
+        }
+        for (GatewayMember member : members.values()) {
+            member.frozen = input.readLong();
+            member.checkCount = input.readLong();
+            member.missCount = input.readLong();
+            member.massCancelChargeEndNs = input.readLong();
+        }
+    }
+
+    private void addAccount(int index, int memberIndex, int group) {
+        GatewayMember member = members.computeIfAbsent(
+                memberIndex,
+                owner -> new GatewayMember(
+                        owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
+        int groupLimitRow =
+                group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
+        AccountState account = new AccountState(index, member, group, layout.getOwnerShard(group), groupLimitRow);
+        accountsByIndex[index] = account;
+        accounts.add(account);
+        member.accounts.add(account);
+    }
+}

@@ -1,0 +1,2 @@
+/** The gateway's tables of members, accounts, positions, orders and requests. */
+package io.tidemark.gateway.state;

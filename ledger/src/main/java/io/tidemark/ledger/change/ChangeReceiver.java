@@ -1,0 +1,198 @@
+package io.tidemark.ledger.change;
+
+import io.tidemark.ledger.funds.FundsMonitor;
+import io.tidemark.ledger.limits.ExceededLimits;
+import io.tidemark.ledger.limits.PositionLimits;
+import io.tidemark.ledger.settlement.Settlement;
+import io.tidemark.ledger.state.LedgerMember;
+import io.tidemark.ledger.state.Marks;
+import io.tidemark.ledger.state.Members;
+import io.tidemark.ledger.state.Shard;
+import io.tidemark.ledger.valuation.RevaluationScheduler;
+import io.tidemark.ledger.valuation.TermsCredits;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.RetiredMessages;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.ChangeAckEncoder;
+import io.tidemark.protocol.wire.ChangeEndDecoder;
+import io.tidemark.protocol.wire.CloseDayDecoder;
+import io.tidemark.protocol.wire.CloseExemptionDecoder;
+import io.tidemark.protocol.wire.ConfirmMarksDecoder;
+import io.tidemark.protocol.wire.GainReleaseDecoder;
+import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OperatorMarkDecoder;
+import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.settings.ExchangeSettings;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableInteger;
+
+/** Every shard's part in operators' commands: it applies a change, and reports when the resulting work is done. */
+public final class ChangeReceiver {
+    /** A change is complete when {@code resources} are recalled, their live orders fit, and the shard is in {@code tradingDay}. */
+    private record PendingChange(
+            long changeNumber, int tradingDay, List<Long> resources, MutableInteger recalledCount) {}
+
+    private final Shard shard;
+    private final Marks marks;
+    private final Members members;
+    private final RevaluationScheduler corrector;
+    private final PositionLimits limits;
+    private final ExceededLimits exceededLimits;
+    private final Settlement settlement;
+    private final FundsMonitor monitor;
+    private final TermsCredits termsCredits;
+    private final List<PendingChange> pendingChanges = new ArrayList<>();
+
+    /** The limits that the messages since the last {@code ChangeEnd} have changed. */
+    private List<Long> changedResources = new ArrayList<>();
+
+    public ChangeReceiver(
+            Shard shard,
+            Marks marks,
+            Members members,
+            RevaluationScheduler corrector,
+            PositionLimits limits,
+            Settlement settlement,
+            FundsMonitor monitor,
+            TermsCredits termsCredits) {
+        this.monitor = monitor;
+        this.termsCredits = termsCredits;
+        this.shard = shard;
+        this.marks = marks;
+        this.members = members;
+        this.corrector = corrector;
+        this.limits = limits;
+        exceededLimits = new ExceededLimits(shard, limits);
+        this.settlement = settlement;
+    }
+
+    public void onMessage(DirectBuffer buffer, int offset) {
+        int templateId = Messages.getTemplateId(buffer, offset);
+        switch (templateId) {
+            case ReferenceChangeDecoder.TEMPLATE_ID -> {
+                ReferenceData previousData = shard.getReferenceData();
+                List<ReferenceUpdate> updates = shard.settings.applyReferenceChange(buffer, offset);
+                if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
+                    monitor.onMarginTermsChange(previousData);
+                    termsCredits.onMarginTermsChange(ExchangeSettings.decodeChangeNumber(buffer, offset), previousData);
+                }
+                marks.adoptReferenceData();
+                if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
+                    corrector.onListing();
+                }
+                updates.forEach(this::onReferenceUpdate);
+                members.adoptReferenceData();
+            }
+            case OperatorMarkDecoder.TEMPLATE_ID, ConfirmMarksDecoder.TEMPLATE_ID -> {
+                // The engines' price sets and confirmations have their effect.
+            }
+            case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
+            case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
+            case CloseExemptionDecoder.TEMPLATE_ID -> {
+                // Only gateways keep the exemptions.
+            }
+            case GainReleaseDecoder.TEMPLATE_ID -> {
+                LedgerMember member = members.findMember(Messages.wrapDecoder(new GainReleaseDecoder(), buffer, offset)
+                        .member());
+                if (member != null) {
+                    member.settlementGains = 0;
+                }
+            }
+            case CloseDayDecoder.TEMPLATE_ID -> settlement.onCloseDay();
+            case ChangeEndDecoder.TEMPLATE_ID ->
+                onChangeEnd(Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)
+                        .changeNumber());
+            default ->
+                Invariant.check(
+                        RetiredMessages.isRetired(templateId), "a shard knows the message template", templateId);
+        }
+    }
+
+    void onChangeEnd(long changeNumber) {
+        var change =
+                new PendingChange(changeNumber, settlement.getRequestedDay(), changedResources, new MutableInteger());
+        changedResources.forEach(exceededLimits::addLimit);
+        changedResources = new ArrayList<>();
+        if (!tryCompleteChange(change)) {
+            sendAck(changeNumber, 0, /* isComplete= */ false);
+            pendingChanges.add(change);
+        }
+    }
+
+    public ExceededLimits getExceededLimits() {
+        return exceededLimits;
+    }
+
+    public void completeChanges() {
+        exceededLimits.endEntry();
+        pendingChanges.removeIf(this::tryCompleteChange);
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, changedResources, output::writeLong);
+        Snapshots.writeEach(output, pendingChanges, change -> {
+            output.writeLong(change.changeNumber());
+            output.writeInt(change.tradingDay());
+            output.writeInt(change.recalledCount().get());
+            Snapshots.writeEach(output, change.resources(), output::writeLong);
+        });
+    }
+
+    public void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> changedResources.add(input.readLong()));
+        Snapshots.readEach(input, () -> {
+            var change = new PendingChange(
+                    input.readLong(), input.readInt(), new ArrayList<>(), new MutableInteger(input.readInt()));
+            Snapshots.readEach(input, () -> change.resources().add(input.readLong()));
+            pendingChanges.add(change);
+        });
+    }
+
+    private void onReferenceUpdate(ReferenceUpdate update) {
+        if (update.setsMarginTerms()) {
+            corrector.onMarginRateChange();
+        } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
+            changedResources.addAll(limits.applyDefault(defaultLimit));
+        } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {
+            changedResources.addAll(limits.applyOverride(override));
+        }
+    }
+
+    private boolean tryCompleteChange(PendingChange change) {
+        for (MutableInteger index = change.recalledCount();
+                index.get() < change.resources().size();
+                index.increment()) {
+            long resource = change.resources().get(index.get());
+            if (!shard.lender.getPool(resource).isRecallComplete() || exceededLimits.containsLimit(resource)) {
+                return false;
+            }
+        }
+        if (settlement.getTradingDay() < change.tradingDay()) {
+            return false;
+        }
+        long exceededCount = change.resources().stream()
+                .filter(resource -> shard.lender.getPool(resource).getPendingCapacity() > 0)
+                .count();
+        sendAck(change.changeNumber(), (int) exceededCount, /* isComplete= */ true);
+        return true;
+    }
+
+    private void sendAck(long changeNumber, int exceededLimitCount, boolean isComplete) {
+        ChangeAckEncoder ack = shard.writer
+                .begin(new ChangeAckEncoder())
+                .changeNumber(changeNumber)
+                .exceededLimitCount(exceededLimitCount)
+                .complete(Messages.toFlag(isComplete));
+        shard.writer.send(shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD), ack);
+    }
+}

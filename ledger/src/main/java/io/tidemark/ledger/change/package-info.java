@@ -1,0 +1,2 @@
+/** Decides, distributes and applies operator changes. */
+package io.tidemark.ledger.change;

@@ -1,0 +1,90 @@
+package io.tidemark.ledger.limits;
+
+import io.tidemark.escrow.lender.Pool;
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.ledger.state.Members;
+import io.tidemark.ledger.state.Shard;
+import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.LimitScope;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** The position limits of a shard's members and account groups, in weighted lots. */
+public final class PositionLimits {
+    private final Shard shard;
+
+    public PositionLimits(Shard shard) {
+        this.shard = shard;
+    }
+
+    /** Settles the lots of an opening fill against the loans that covered them, or lends those of a closing fill to the account's gateway. */
+    public void applyFill(int engineGroup, FillReportDecoder fill) {
+        ReferenceData referenceData = shard.getReferenceData();
+        applyFill(engineGroup, fill, LimitScope.MEMBER, referenceData.getAccountMember(fill.account()));
+        applyFill(engineGroup, fill, LimitScope.GROUP, referenceData.getAccountGroup(fill.account()));
+    }
+
+    /** Applies a new default limit and returns the resources being recalled. */
+    public List<Long> applyDefault(ReferenceUpdate.SetDefaultLimit update) {
+        int product = shard.getReferenceData().requireProduct(update.product());
+        return recallSlices(shard.listOwners(update.scope())
+                .boxed()
+                .flatMapToLong(owner -> listSides(update.scope(), owner, product))
+                .filter(resource -> getLimit(resource) == update.limit())
+                // An unused pool reads the current limit when it is derived.
+                .filter(resource ->
+                        shard.lender.hasPool(resource) || shard.opening.getCommitted(resource) > update.limit()));
+    }
+
+    /** Applies one owner's new limit and returns the resources being recalled. */
+    public List<Long> applyOverride(ReferenceUpdate.SetLimitOverride update) {
+        int owner = requireOwner(update.scope(), update.owner());
+        int product = shard.getReferenceData().requireProduct(update.product());
+        return shard.isOwnerOf(owner) ? recallSlices(listSides(update.scope(), owner, product)) : List.of();
+    }
+
+    private void applyFill(int engineGroup, FillReportDecoder fill, LimitScope scope, int owner) {
+        if (shard.isOwnerOf(owner)) {
+            ReferenceData referenceData = shard.getReferenceData();
+            Contract contract = referenceData.getContract(fill.contract());
+            long resource = ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill));
+            long engineLots = (long) Math.max(0, fill.engineQuantity()) * contract.weight();
+            shard.lender.settleLots(resource, engineGroup, 0, engineLots);
+            shard.lender.settleLots(
+                    resource,
+                    referenceData.getAccountGateway(fill.account()),
+                    fill.epoch(),
+                    Members.getPositionChange(fill) * contract.weight() - engineLots);
+        }
+    }
+
+    private List<Long> recallSlices(LongStream resources) {
+        List<Long> recalled = resources.boxed().toList();
+        for (long resource : recalled) {
+            Pool pool = shard.lender.getPool(resource);
+            shard.lender.setCapacityTarget(pool, getLimit(resource));
+            shard.lender.startRecall(pool);
+        }
+        return recalled;
+    }
+
+    long getLimit(long resource) {
+        return OpeningAllocation.getPositionLimit(shard.getReferenceData(), resource);
+    }
+
+    int requireOwner(LimitScope scope, String name) {
+        return scope == LimitScope.MEMBER
+                ? shard.getReferenceData().requireMember(name)
+                : shard.getReferenceData().requireGroup(name);
+    }
+
+    private static LongStream listSides(LimitScope scope, int owner, int product) {
+        return LongStream.of(
+                ResourceIds.getLimit(scope, owner, product, /* isLong= */ true),
+                ResourceIds.getLimit(scope, owner, product, /* isLong= */ false));
+    }
+}

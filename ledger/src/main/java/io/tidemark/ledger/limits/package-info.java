@@ -1,0 +1,2 @@
+/** Position limits and their reports. */
+package io.tidemark.ledger.limits;

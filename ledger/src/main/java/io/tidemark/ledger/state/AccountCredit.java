@@ -1,0 +1,71 @@
+package io.tidemark.ledger.state;
+
+import io.tidemark.protocol.base.Snapshots;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** What a shard knows of one account's hedge credit, apart from the confirmed lots. Money is in cents. */
+public final class AccountCredit {
+    public static final long NO_VERSION = -1;
+
+    public final int account;
+
+    /** The latest gateway epoch of the account's fills and confirmations, or -1 if an upgrade has derived its confirmed lots. */
+    public int epoch;
+
+    /** The part of the close reserve that the shard keeps. It is negative while a confirmation has overtaken a fill that adds to it. */
+    public long withheldCredit;
+
+    /** What fills have added to {@link #withheldCredit} since the latest confirmation. */
+    public long retainedMargin;
+
+    /** What the margin terms that the gateway lacks have freed. */
+    public long termsCredit;
+
+    /** What the account's fills can release too early, as its gateway has computed it. The pool blocks that amount. */
+    public long carriedDeficit;
+
+    /** Whether the confirmed lots include an expired contract. They then earn no credit. */
+    public boolean hasExpiredLots;
+
+    // Caches, which are not in snapshots.
+    boolean isListedAsUnconfirmed;
+    long confirmedCredit;
+    public long confirmedCreditVersion = NO_VERSION;
+    long creditChange;
+    long creditChangeVersion = NO_VERSION;
+
+    AccountCredit(int account) {
+        this.account = account;
+    }
+
+    /** Returns the part of {@link #withheldCredit} that the gateway may not know of. */
+    public long getRetainedMargin() {
+        return Math.max(0, WideSum.clampResult(Math.min(retainedMargin, withheldCredit)));
+    }
+
+    boolean hasInitialState() {
+        return epoch == 0
+                && withheldCredit == 0
+                && retainedMargin == 0
+                && termsCredit == 0
+                && carriedDeficit == 0
+                && !hasExpiredLots;
+    }
+
+    void writeSnapshot(DataOutput output) throws IOException {
+        output.writeInt(epoch);
+        Snapshots.writeLongs(output, withheldCredit, retainedMargin, termsCredit, carriedDeficit);
+        output.writeBoolean(hasExpiredLots);
+    }
+
+    void readSnapshot(DataInput input) throws IOException {
+        epoch = input.readInt();
+        withheldCredit = input.readLong();
+        retainedMargin = input.readLong();
+        termsCredit = input.readLong();
+        carriedDeficit = input.readLong();
+        hasExpiredLots = input.readBoolean();
+    }
+}

@@ -1,0 +1,2 @@
+/** The state of a shard and of its members. */
+package io.tidemark.ledger.state;

@@ -1,0 +1,2 @@
+/** Revalues members' positions when the marks change. */
+package io.tidemark.ledger.valuation;

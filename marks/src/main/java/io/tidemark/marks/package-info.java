@@ -1,0 +1,2 @@
+/** The rules that derive marks from trades and books. */
+package io.tidemark.marks;

@@ -1,0 +1,19 @@
+package io.tidemark.reference.model;
+
+import io.tidemark.protocol.base.InvalidInputException;
+
+/**
+ * A row of {@code spreads.csv}: an inter-product credit. Products are indexes.
+ *
+ * @param creditRate in units of 10<sup>-4</sup>
+ */
+public record Spread(int productA, int ratioA, int productB, int ratioB, long creditRate) {
+    public Spread {
+        Bounds.checkRange("ratio_a", ratioA, 1, Bounds.MAX_WEIGHT);
+        Bounds.checkRange("ratio_b", ratioB, 1, Bounds.MAX_WEIGHT);
+        Bounds.checkRate("credit_rate", creditRate);
+        if (productA == productB) {
+            throw new InvalidInputException("product_a and product_b must differ");
+        }
+    }
+}

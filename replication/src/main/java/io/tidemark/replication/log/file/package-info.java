@@ -1,0 +1,2 @@
+/** The formats of segment and snapshot files. */
+package io.tidemark.replication.log.file;

@@ -1,0 +1,2 @@
+/** Elections, and the recovery of a replica that lost its disk. */
+package io.tidemark.replication.log.raft.election;

@@ -1,0 +1,2 @@
+/** Copies snapshots and log history between replicas. */
+package io.tidemark.replication.log.raft.history;

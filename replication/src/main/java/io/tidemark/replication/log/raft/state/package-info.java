@@ -1,0 +1,2 @@
+/** The state, clocks and monitors that every Raft role uses. */
+package io.tidemark.replication.log.raft.state;

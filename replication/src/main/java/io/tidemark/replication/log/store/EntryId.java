@@ -1,4 +1,0 @@
-package io.tidemark.replication.log.store;
-
-/** Identifies an entry, and by Raft's log matching property all entries before it. Index 0 precedes the first entry. */
-public record EntryId(long index, long term) {}

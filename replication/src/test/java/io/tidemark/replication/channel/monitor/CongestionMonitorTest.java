@@ -1,0 +1,53 @@
+package io.tidemark.replication.channel.monitor;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.replication.channel.packet.ChannelConfig;
+import org.junit.jupiter.api.Test;
+
+/** The sender appends 400 bytes a millisecond, so the limit of 200 ms is about 80,000 bytes. */
+class CongestionMonitorTest {
+    private static final int BYTES_PER_MS = 400;
+
+    private final CongestionMonitor monitor = new CongestionMonitor(ChannelConfig.DEFAULT, 0);
+    private long ackPosition;
+    private long endPosition;
+    private long nowNs;
+    private boolean wasCongested;
+
+    @Test
+    void secondStallAtTheEndOfACatchUpIsNoCongestion() {
+        runTraffic(2_000, BYTES_PER_MS);
+        runTraffic(800, 0);
+        while (endPosition - ackPosition > 110_000) {
+            runTraffic(1, 2 * BYTES_PER_MS);
+        }
+
+        runTraffic(300, 0);
+        runTraffic(1_000, 2 * BYTES_PER_MS);
+
+        assertThat(wasCongested).isFalse();
+    }
+
+    @Test
+    void slowReceiverIsCongestedSoonAfterACompletedCatchUp() {
+        runTraffic(2_000, BYTES_PER_MS);
+        runTraffic(800, 0);
+        runTraffic(2_000, 2 * BYTES_PER_MS);
+
+        runTraffic(500, BYTES_PER_MS / 2);
+
+        assertThat(wasCongested).isTrue();
+    }
+
+    private void runTraffic(int durationMs, int drainedBytesPerMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
+            nowNs += MILLISECONDS.toNanos(1);
+            endPosition += BYTES_PER_MS;
+            ackPosition = Math.min(endPosition, ackPosition + drainedBytesPerMs);
+            monitor.update(ackPosition, endPosition, nowNs);
+            wasCongested |= monitor.isCongested();
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The memory and file descriptors that a process requires. */
+package io.tidemark.server.budget;

@@ -1,0 +1,2 @@
+/** The tunable settings and their values. */
+package io.tidemark.server.config.tuning;

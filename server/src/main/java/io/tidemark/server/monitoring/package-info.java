@@ -1,0 +1,2 @@
+/** The health, readiness and metrics endpoints. */
+package io.tidemark.server.monitoring;

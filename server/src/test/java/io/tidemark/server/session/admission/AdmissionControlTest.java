@@ -1,0 +1,245 @@
+package io.tidemark.server.session.admission;
+
+import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.BETA_ACCOUNT;
+import static io.tidemark.server.session.SimulatedServers.GATEWAY;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestResultDecoder;
+import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.server.session.SimulatedServers;
+import io.tidemark.server.session.TestClient;
+import io.tidemark.server.session.TestClient.Event;
+import io.tidemark.server.session.TestFrames;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway whose commits take about 30 ms, so that its window grows to 100 requests, which limits a member to about 3,000 orders/s. */
+class AdmissionControlTest {
+    private static final int STEP_MS = 10;
+    private static final int FLOOD_ORDERS_PER_STEP = 150;
+    private static final int PEAK_ORDERS_PER_STEP = 22;
+
+    private SimulatedServers servers;
+    private TestClient alpha;
+    private TestClient beta;
+
+    @BeforeEach
+    void startServers(@TempDir Path directory) throws IOException {
+        startServersWithBurst(directory, "6000");
+    }
+
+    private void startServersWithBurst(Path directory, String maxBurstCount) throws IOException {
+        servers = new SimulatedServers(
+                directory, Map.of("max_shared_requests_in_flight", "100", "max_requests_in_flight", maxBurstCount));
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        beta = servers.openSession(GATEWAY, "BETA");
+        alpha.sendOrders(ALPHA_ACCOUNT, 1);
+        beta.sendOrders(BETA_ACCOUNT, 1);
+        servers.runFor(Duration.ofSeconds(2));
+        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(15)));
+    }
+
+    @Test
+    void floodIsRejectedWhileItsCancelsAndOtherMembersPass() {
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 1_500);
+        alpha.sendRequests(TestFrames.encodeCancel(ALPHA_ACCOUNT, 1));
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 200);
+
+        assertThat(alpha.events).anyMatch(event -> event.type() == EventType.CANCELLED);
+        assertThat(countExcess(alpha)).isGreaterThan(alpha.events.size() / 2);
+        assertThat(beta.events).hasSizeGreaterThan(150).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void requestsThatAwaitSlowCommitsDoNotFillTheWindow() {
+        sendTraffic(/* alphaOrdersPerStep= */ 18, 3_000);
+
+        assertThat(alpha.events).hasSizeGreaterThan(5_200).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void catchUpAfterTwoStallsIsNoOverload(@TempDir Path directory) throws IOException {
+        startPeakLoad(directory);
+
+        for (int stall = 0; stall < 2; stall++) {
+            servers.getCluster().getGroupNodes(GATEWAY).forEach(SimulatedNode::pauseProcess);
+            sendTraffic(PEAK_ORDERS_PER_STEP, 250);
+            servers.getCluster().getGroupNodes(GATEWAY).forEach(SimulatedNode::resumeProcess);
+            sendTraffic(PEAK_ORDERS_PER_STEP, 300);
+        }
+        sendTraffic(PEAK_ORDERS_PER_STEP, 3_000);
+
+        assertThat(countExcess(alpha)).isZero();
+        assertThat(alpha.events).hasSizeGreaterThan(700 * PEAK_ORDERS_PER_STEP);
+    }
+
+    /** The capacity follows random CPU waits, so several runs differ in the start of the slowdown. Any catch-up ends after 3 s, even without a lag. */
+    @Test
+    void usualLoadIsRejectedOnceTheCapacityHasFallenBelowIt(@TempDir Path directory) throws IOException {
+        List<Integer> rejectionDelaysMs = new ArrayList<>();
+        for (int phaseMs = 0; phaseMs < 12 * STEP_MS; phaseMs += STEP_MS) {
+            startPeakLoad(Files.createDirectory(directory.resolve("phase-" + phaseMs)));
+            sendTraffic(PEAK_ORDERS_PER_STEP, phaseMs);
+            servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
+            int delayMs = 0;
+            for (; countExcess(alpha) == 0 && delayMs < 3_000; delayMs += STEP_MS) {
+                sendTraffic(PEAK_ORDERS_PER_STEP, STEP_MS);
+            }
+            rejectionDelaysMs.add(delayMs);
+        }
+
+        assertThat(rejectionDelaysMs).allMatch(delayMs -> delayMs > 0 && delayMs < 3_000);
+        assertThat(rejectionDelaysMs.stream()
+                        .mapToInt(Integer::intValue)
+                        .average()
+                        .orElseThrow())
+                .as("mean of %s", rejectionDelaysMs)
+                .isLessThanOrEqualTo(2_000);
+    }
+
+    @Test
+    void finiteBurstWaitsAndIsAccepted() {
+        for (int batch = 0; batch < 29; batch++) {
+            alpha.sendOrders(ALPHA_ACCOUNT, 100);
+        }
+        sendTraffic(0, 600);
+        assertThat(alpha.hasUnreadRequests()).isTrue();
+
+        assertThat(alpha.awaitEvents(2_901)).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6_000})
+    void nextLeaderContinuesTheOverloadAndEachRequestGetsOneEvent(int pauseMs) {
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 1_500);
+        sendTraffic(0, pauseMs);
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().crashProcess();
+        List<Event> earlierEvents = alpha.events;
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        beta = servers.openSession(GATEWAY, "BETA");
+        servers.runFor(Duration.ofMillis(100));
+        long inheritedCount = countExcess(alpha);
+
+        alpha.skipOrderIds(1_000_000);
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 300);
+
+        assertThat(countExcess(alpha) - inheritedCount).isGreaterThan(1_000);
+        assertThat(alpha.events).startsWith(earlierEvents.toArray(Event[]::new));
+        assertThat(alpha.events.stream().map(Event::sequence).toList())
+                .isEqualTo(
+                        LongStream.rangeClosed(1, alpha.events.size()).boxed().toList());
+    }
+
+    @Test
+    void nextLeaderContinuesTheOverloadOnlyForTheMemberThatCausedIt() {
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 1_500);
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().crashProcess();
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        beta = servers.openSession(GATEWAY, "BETA");
+        alpha.skipOrderIds(1_000_000);
+        beta.skipOrderIds(1_000_000);
+
+        for (int batch = 0; batch < 5; batch++) {
+            beta.sendOrders(BETA_ACCOUNT, 60);
+        }
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 500);
+
+        assertThat(beta.events)
+                .anyMatch(event -> event.orderId() == 1_000_300)
+                .allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    @Test
+    void nothingOfAMalformedFrameAppliesInTheSlowStart() {
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().losePower();
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        List<byte[]> requests = new ArrayList<>();
+        LongStream.rangeClosed(2, 1_000)
+                .forEach(orderId -> requests.add(TestFrames.encodeOrder(ALPHA_ACCOUNT, orderId)));
+        requests.add(Arrays.copyOf(TestFrames.encodeOrder(ALPHA_ACCOUNT, 1_001), 12));
+
+        alpha.sendRequests(requests.toArray(byte[][]::new));
+        alpha.assertClosedWith(ErrorCode.MALFORMED_FRAME, "truncated");
+        servers.runFor(Duration.ofMillis(500));
+
+        assertThat(servers.getServer(servers.awaitLeader(GATEWAY)).service().getEventPosition())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void backlogOfAFailoverEntersTheLogInPartsAndEachRequestGetsOneResponse() {
+        servers.getCluster().findLeader(GATEWAY).orElseThrow().losePower();
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        List<byte[]> requests = new ArrayList<>();
+        requests.add(TestFrames.encodeOrder(BETA_ACCOUNT, 1));
+        LongStream.rangeClosed(2, 1_000)
+                .forEach(orderId -> requests.add(TestFrames.encodeOrder(ALPHA_ACCOUNT, orderId)));
+
+        alpha.sendRequests(requests.toArray(byte[][]::new));
+
+        assertThat(alpha.awaitEvents(2)).hasSizeLessThan(300);
+        assertThat(alpha.awaitEvents(1_000))
+                .allMatch(event -> event.type() == EventType.ACCEPTED && event.orderId() == event.sequence());
+        assertThat(alpha.receivedFrames)
+                .filteredOn(frame -> Messages.getTemplateId(frame, 0) == RequestResultDecoder.TEMPLATE_ID)
+                .hasSize(1);
+    }
+
+    @Test
+    void backlogOfAHandoverEntersTheLogAtOnce() {
+        var leader = servers.getCluster().findLeader(GATEWAY).orElseThrow();
+        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(0));
+        leader.getReplica().startHandover();
+        servers.runUntil(() -> !leader.getReplica().isLeader());
+        alpha = servers.openSession(GATEWAY, "ALPHA");
+        alpha.skipOrderIds(1);
+
+        alpha.sendOrders(ALPHA_ACCOUNT, 999);
+
+        assertThat(alpha.awaitEvents(2)).hasSize(1_000);
+    }
+
+    /** Raises the load gradually, because the window grows only with the rate. */
+    private void startPeakLoad(Path directory) throws IOException {
+        startServersWithBurst(directory, "500");
+        for (int ordersPerStep = 1; ordersPerStep < PEAK_ORDERS_PER_STEP; ordersPerStep++) {
+            sendTraffic(ordersPerStep, 100);
+        }
+        sendTraffic(PEAK_ORDERS_PER_STEP, 2_000);
+        assertThat(countExcess(alpha)).isZero();
+    }
+
+    private void sendTraffic(int alphaOrdersPerStep, int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += STEP_MS) {
+            if (alphaOrdersPerStep > 0) {
+                alpha.sendOrders(ALPHA_ACCOUNT, alphaOrdersPerStep);
+            }
+            beta.sendOrders(BETA_ACCOUNT, 1);
+            servers.runFor(Duration.ofMillis(STEP_MS));
+        }
+    }
+
+    private static long countExcess(TestClient client) {
+        return client.events.stream()
+                .filter(event -> event.reason() == Reason.OVERLOADED)
+                .count();
+    }
+}

@@ -1,0 +1,35 @@
+package io.tidemark.model.check;
+
+/** What the models assert. A state is quiescent if no message is in flight and no reclaim is due. */
+public enum Property {
+    /** No unit is committed to an order or a position and also available to anyone else. */
+    NO_DOUBLE_SPENDING,
+    /** Positions and live orders never exceed the recorded capacity. */
+    WITHIN_CAPACITY,
+    /** In a quiescent state, every unit is free, idle or committed, and the ledger agrees with the holders. */
+    CONSERVATION,
+    /** No engine refuses an order for a lack of lots if its gateway accepts it. */
+    ACCEPTED_ORDER_HAS_LOTS,
+    /** A gateway never holds a lease for an epoch that the lease's shard has reclaimed. */
+    LEASE_ENDS_BEFORE_RECLAIM,
+    /** Every engine refuses an order that the gateway accepts without a completed change. */
+    CHANGE_BINDS_WHEN_COMPLETE,
+    /** No order rests while shard 0 counts its gateway as lost, and so would not fence it. */
+    LOST_GATEWAY_HAS_NO_ORDER,
+    /** A withdrawal is acknowledged only out of the pool, once each slice has been emptied or reclaimed. */
+    WITHDRAWAL_AFTER_RECALL,
+    /** Once a lower limit is acknowledged, no holder can open a lot beyond it. */
+    LIMIT_BINDS_WHEN_ACKNOWLEDGED,
+    /** In a quiescent state, no holder denies an amount that is available anywhere. */
+    NO_STALE_DENIAL,
+    /** A claim that fits and meets no contention is granted, wherever the credit is. */
+    NO_FALSE_REJECT,
+    /** In a quiescent state, no order, withdrawal or limit change waits, and a deficit has absorbed all idle credit. */
+    PROGRESS,
+    /** Requests to the ledger are proportional to outside events, so holders and the ledger cannot livelock. */
+    BOUNDED_REQUESTS,
+    /** No leader lacks or replaces a committed entry of its group's log. */
+    COMMITTED_ENTRY_SURVIVES,
+    /** Three running replicas can elect a leader, and so can two that have excluded the third. */
+    GROUP_RESUMES
+}

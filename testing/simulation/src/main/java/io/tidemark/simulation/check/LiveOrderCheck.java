@@ -1,0 +1,73 @@
+package io.tidemark.simulation.check;
+
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.protocol.OrderLots;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Contract;
+import io.tidemark.simulation.Call;
+import io.tidemark.simulation.CommitListener;
+import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** Checks that the orders at the engines fit the position limits and order sizes, while no command that changes one is in progress. */
+public final class LiveOrderCheck implements CommitListener {
+    private final SimulatedExchange exchange;
+    private final List<Call> limitChanges = new ArrayList<>();
+
+    public LiveOrderCheck(SimulatedExchange exchange) {
+        this.exchange = exchange;
+    }
+
+    public void onRequest(Call call) {
+        if (call.getRequest() instanceof SimulatedRequest.OperatorCommand request
+                && (request.command() instanceof Command.SetPositionLimit
+                        || request.command() instanceof Command.SetMaxOrderQuantity)) {
+            limitChanges.add(call);
+        }
+    }
+
+    @Override
+    public void onCommit(int group, DirectBuffer buffer, int offset, int length) {
+        if (exchange.getLayout().getRole(group) != Role.ENGINE
+                || limitChanges.isEmpty()
+                || !limitChanges.stream().allMatch(Call::isAnswered)) {
+            return;
+        }
+        ReferenceData data = exchange.getReferenceData();
+        Map<Long, Long> lotsByResource = new HashMap<>();
+        for (int engine = 0; engine < exchange.getLayout().engineCount(); engine++) {
+            exchange.getEngine(engine).listOrderLots().stream()
+                    .filter(OrderLots::isAccepted)
+                    .forEach(order -> verifyOrder(order, data, lotsByResource));
+        }
+        lotsByResource.forEach((resource, lots) -> Invariant.check(
+                lots <= OpeningAllocation.getPositionLimit(data, resource),
+                "the live orders fit the " + ResourceIds.describeResource(resource)));
+    }
+
+    private static void verifyOrder(OrderLots order, ReferenceData data, Map<Long, Long> lotsByResource) {
+        Contract contract = data.getContract(order.contract());
+        OrderLots.Version version = order.versions().get(0);
+        long openQuantity = (long) version.quantity() - order.filledQuantity();
+        Invariant.check(
+                openQuantity <= data.getProduct(contract.product()).maxOrderQuantity(),
+                "a live order fits the maximum order size",
+                order.orderKey());
+        long lots = version.isOpening() ? openQuantity * contract.weight() : 0;
+        int member = data.getAccountMember(order.account());
+        int group = data.getAccountGroup(order.account());
+        lotsByResource.merge(ResourceIds.getMemberLimit(member, contract.product(), order.isBuy()), lots, Long::sum);
+        if (group != ReferenceData.NO_GROUP) {
+            lotsByResource.merge(ResourceIds.getGroupLimit(group, contract.product(), order.isBuy()), lots, Long::sum);
+        }
+    }
+}

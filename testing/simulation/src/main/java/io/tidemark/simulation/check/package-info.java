@@ -1,0 +1,2 @@
+/** The checks that run during a simulation with random faults. */
+package io.tidemark.simulation.check;

@@ -1,0 +1,146 @@
+package io.tidemark.systemtests;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.cli.cluster.ClusterDirectory;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Release;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.config.Tokens;
+import io.tidemark.workload.generate.WorkloadGenerator;
+import io.tidemark.workload.generate.scenario.Preset;
+import io.tidemark.workload.generate.scenario.Scenario;
+import io.tidemark.workload.generate.scenario.WorkloadOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the README's commands through the launcher, as a user does. Only {@code mvn verify} builds what they need. */
+@DisabledIfSystemProperty(named = "quick", matches = ".*")
+class ReadmeTest {
+    private static final Path CHECKOUT = Path.of("../..").toAbsolutePath().normalize();
+    private static final GroupLayout SMALL_LAYOUT = new GroupLayout(3, 2, 1);
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void commandsRunInTheCheckout() throws Exception {
+        runReadmeCommands(CHECKOUT);
+    }
+
+    @Test
+    void commandsRunInTheArchive() throws Exception {
+        String name = "tidemark-" + Release.VERSION;
+        runCommand(directory, "tar xzf '" + CHECKOUT.resolve("cli/target/" + name + ".tar.gz") + "'");
+        Path home = directory.resolve(name);
+
+        assertThat(List.of(
+                        "client/javadoc/io/tidemark/client/MemberClient.html",
+                        "client/src/main/java/io/tidemark/client/MemberClient.java",
+                        "protocol/src/main/resources/client-protocol.xml",
+                        "protocol/src/main/resources/protocol-types.xml",
+                        "server/src/main/resources/api/openapi.yaml"))
+                .allSatisfy(file -> assertThat(home.resolve(file)).isNotEmptyFile());
+        runReadmeCommands(home);
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path page :
+                    files.filter(file -> file.toString().endsWith(".md")).toList()) {
+                DocumentationTest.checkLinks(page);
+            }
+        }
+    }
+
+    @Test
+    void manualsRestoreWorksAfterTheOperatorsTokenWasReplaced() throws Exception {
+        Path original = directory.resolve("original");
+        Path restored = directory.resolve("restored");
+        Path backup = directory.resolve("backup.tar.gz");
+        Exchange exchange = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
+                        .duration(Duration.ofMillis(100))
+                        .build())
+                .exchange();
+        try (var cluster = TestCluster.start(original, exchange, "--nodes=3")) {
+            cluster.runCommand("cluster", "stop").assertSuccess();
+            Path path = cluster.getDirectory().path();
+            runCommand(directory, "tar -C " + path + " -czf " + backup + " .");
+            String oldToken = cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR);
+            String newToken = new StringBuilder(oldToken).reverse().toString();
+            replaceText(path.resolve("credentials.toml"), oldToken, newToken);
+            replaceText(path.resolve("node-credentials.toml"), Tokens.hashToken(oldToken), Tokens.hashToken(newToken));
+            cluster.startMissingNodes();
+            cluster.runCommand("cluster", "stop").assertSuccess();
+
+            String commands = Pattern.compile("(?s)mkdir RESTORED.*?(?=```)")
+                    .matcher(Files.readString(CHECKOUT.resolve("docs/operations.md")))
+                    .results()
+                    .findFirst()
+                    .orElseThrow()
+                    .group()
+                    .replace("RESTORED", restored.toString())
+                    .replace("DIR", path.toString())
+                    .replace("backup.tar.gz", backup.toString());
+            assertThat(runCommand(CHECKOUT, "set -e\n" + commands)).contains("Started 3 of 3 nodes");
+            assertThat(NodeCredentials.read(restored.resolve("node-credentials.toml"))
+                            .getPeerSecret())
+                    .as("the secret that shuts out a node that was not restored")
+                    .isNotEqualTo(NodeCredentials.read(path.resolve("node-credentials.toml"))
+                            .getPeerSecret());
+        } finally {
+            if (ClusterDirectory.isInitialized(restored)) {
+                new TestCluster(ClusterDirectory.open(restored)).close();
+            }
+        }
+    }
+
+    private static void replaceText(Path file, String oldText, String newText) throws IOException {
+        Files.writeString(file, Files.readString(file).replace(oldText, newText));
+    }
+
+    /** Only the directory and the ports are changed, so that tests can run side by side. */
+    private void runReadmeCommands(Path home) throws Exception {
+        List<String> commands = Pattern.compile("(?m)^\\./tidemark [^#\\n]*")
+                .matcher(Files.readString(home.resolve("README.md")))
+                .results()
+                .map(command -> command.group().replace("/tmp/", directory + "/"))
+                .toList();
+        assertThat(commands).hasSizeGreaterThan(5);
+        try {
+            for (String command : commands) {
+                boolean opensPorts = command.contains(" demo") || command.contains(" cluster start");
+                String output = runCommand(
+                        home, command + (opensPorts ? " --base-port " + ForkPorts.findFreeRange(SMALL_LAYOUT) : ""));
+                if (command.contains(" cluster start")) {
+                    assertThat(output).contains("Started 3 of 3 nodes");
+                }
+                if (command.contains(" demo") || command.contains(" audit")) {
+                    assertThat(output).contains("Audit passed");
+                }
+            }
+        } finally {
+            if (ClusterDirectory.isInitialized(directory.resolve("cluster"))) {
+                new TestCluster(ClusterDirectory.open(directory.resolve("cluster"))).close();
+            }
+        }
+    }
+
+    static String runCommand(Path workingDirectory, String command) throws Exception {
+        Process process = new ProcessBuilder("bash", "-c", command)
+                .directory(workingDirectory.toFile())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+        assertThat(process.waitFor()).as("%s%n%s", command, output).isZero();
+        return output;
+    }
+}

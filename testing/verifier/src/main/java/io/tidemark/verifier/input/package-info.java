@@ -1,0 +1,2 @@
+/** The files that the verifier reads. */
+package io.tidemark.verifier.input;

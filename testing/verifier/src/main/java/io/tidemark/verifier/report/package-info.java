@@ -1,0 +1,2 @@
+/** The promises that the verifier checks, and their violations. */
+package io.tidemark.verifier.report;

@@ -1,0 +1,2 @@
+/** The orders, fills and resource usage that a history implies. */
+package io.tidemark.verifier.state;

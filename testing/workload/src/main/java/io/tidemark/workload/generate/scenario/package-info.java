@@ -1,0 +1,2 @@
+/** A workload's options, population and traffic patterns. */
+package io.tidemark.workload.generate.scenario;

@@ -1,0 +1,2 @@
+/** The counts and latencies of a replay. */
+package io.tidemark.workload.replay.report;

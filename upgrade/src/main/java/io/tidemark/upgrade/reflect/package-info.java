@@ -1,0 +1,2 @@
+/** Reads the private fields of frozen classes. */
+package io.tidemark.upgrade.reflect;
