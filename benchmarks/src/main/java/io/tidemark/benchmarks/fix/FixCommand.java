@@ -9,6 +9,7 @@ import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.scenario.Workload;
+import io.tidemark.workload.replay.ClusterReplay;
 import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.replay.driver.ReplayOptions;
 import io.tidemark.workload.replay.report.LatencyDistribution;
@@ -45,6 +46,7 @@ public final class FixCommand implements Callable<Integer> {
 
     enum Protocol {
         FIX,
+        JAVA,
         BINARY
     }
 
@@ -57,7 +59,10 @@ public final class FixCommand implements Callable<Integer> {
     @Mixin
     LoadOptions options = new LoadOptions();
 
-    @Option(names = "--protocol", paramLabel = "NAME", description = "fix, or binary for a control run.")
+    @Option(
+            names = "--protocol",
+            paramLabel = "NAME",
+            description = "fix, java for MemberClient, or binary for a control run.")
     Protocol protocol = Protocol.FIX;
 
     @Option(
@@ -75,15 +80,19 @@ public final class FixCommand implements Callable<Integer> {
         Tape otherTape = selectOrders(workload, staysBinary);
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ClusterDirectory cluster = run.getCluster();
-            WarmUp.tradeOverFix(
-                    cluster.path().resolve("generator.warm-up"), GENERATOR_WARM_UP_CPU_TIME, /* isShared= */ false);
+            if (protocol == Protocol.FIX) {
+                WarmUp.tradeOverFix(
+                        cluster.path().resolve("generator.warm-up"), GENERATOR_WARM_UP_CPU_TIME, /* isShared= */ false);
+            }
+            ReferenceData data = workload.exchange().referenceData();
             ReplayOptions schedule =
                     options.createReplayOptions().withStartTime(Instant.now().plus(START_DELAY));
-            var otherReplay = new FutureTask<>(() -> playTape(cluster, Protocol.BINARY, otherTape, schedule));
+            var otherReplay = new FutureTask<>(() -> playTape(cluster, data, Protocol.BINARY, otherTape, schedule));
             if (isMixed) {
                 new Thread(otherReplay, "other-members").start();
             }
-            boolean isComplete = printReport(protocol.name(), playTape(cluster, protocol, selectedTape, schedule));
+            boolean isComplete =
+                    printReport(protocol.name(), playTape(cluster, data, protocol, selectedTape, schedule));
             if (isMixed) {
                 isComplete &= printReport("other members", otherReplay.get());
             }
@@ -99,23 +108,33 @@ public final class FixCommand implements Callable<Integer> {
                 .getOut()
                 .printf(
                         Locale.ROOT,
-                        "%s: rate=%.0f p50=%.2f p99=%.2f p999=%.1f max=%.0f rejects=%d unanswered=%d%n",
+                        "%s: rate=%.0f p50=%.2f p99=%.2f p999=%.1f max=%.0f later_p99=%.2f cancel_p99=%.1f replace_p99=%.1f rejects=%d unanswered=%d%n",
                         label,
                         report.getOrdersPerSecond(),
                         accept.getPercentileUs(50) / 1e3,
                         accept.getPercentileUs(99) / 1e3,
                         accept.getPercentileUs(99.9) / 1e3,
                         accept.getPercentileUs(100) / 1e3,
+                        accept.getPercentileUs(99, 1, accept.getSecondCount()) / 1e3,
+                        report.getLatency(LatencyKind.CANCEL).getPercentileUs(99) / 1e3,
+                        report.getLatency(LatencyKind.REPLACE).getPercentileUs(99) / 1e3,
                         report.getLatency(LatencyKind.REJECT).getCount(),
                         unansweredCount);
         return unansweredCount == 0;
     }
 
-    private static ReplayReport playTape(ClusterDirectory cluster, Protocol protocol, Tape tape, ReplayOptions schedule)
+    private ReplayReport playTape(
+            ClusterDirectory cluster, ReferenceData data, Protocol tapeProtocol, Tape tape, ReplayOptions schedule)
             throws IOException, InterruptedException {
-        return switch (protocol) {
+        return switch (tapeProtocol) {
             case FIX -> Replay.playTape(tape, new FixTarget(cluster, tape), schedule);
-            case BINARY -> cluster.connectReplay().playTape(tape, schedule, null, (second, answeredCount) -> {});
+            case JAVA ->
+                Replay.playTape(tape, new MemberClientTarget(cluster, data, tape, options.getClientCount()), schedule);
+            case BINARY -> {
+                ClusterReplay replay = cluster.connectReplay();
+                replay.setClientCount(options.getClientCount());
+                yield replay.playTape(tape, schedule, null, Replay.ProgressListener.NONE);
+            }
         };
     }
 

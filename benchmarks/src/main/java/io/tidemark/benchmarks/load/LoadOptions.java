@@ -35,6 +35,12 @@ public final class LoadOptions {
     @Mixin
     ReplaySchedule schedule = new ReplaySchedule();
 
+    @Option(
+            names = "--clients",
+            paramLabel = "N",
+            description = "Divide the members among N clients, each with its own connections to the gateways.")
+    int clientCount = 1;
+
     @Option(names = "--skip-audit", description = "Record no history and skip the audit. Such a run does not count.")
     boolean skipsAudit;
 
@@ -43,6 +49,10 @@ public final class LoadOptions {
 
     public ReplayOptions createReplayOptions() {
         return schedule.createOptions();
+    }
+
+    public int getClientCount() {
+        return clientCount;
     }
 
     public GroupLayout selectLayout(Exchange exchange) {

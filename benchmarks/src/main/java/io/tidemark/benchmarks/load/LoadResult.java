@@ -65,7 +65,7 @@ public record LoadResult(
         String line = String.format(
                 Locale.ROOT,
                 "rate=%.0f p50=%.2f p99=%.2f p999=%.1f worst_second=%.1f first_second=%.1f later_p99=%.2f max=%.0f"
-                        + " cancel_p50=%.2f cancel_p99=%.1f cancel_p999=%.1f off_book_p99=%s send_p99=%.2f",
+                        + " cancel_p50=%.2f cancel_p99=%.1f cancel_p999=%.1f replace_p99=%.1f off_book_p99=%s send_p99=%.2f",
                 report.getOrdersPerSecond(),
                 accept.getPercentileUs(50) / 1e3,
                 accept.getPercentileUs(99) / 1e3,
@@ -77,6 +77,7 @@ public record LoadResult(
                 cancel.getPercentileUs(50) / 1e3,
                 cancel.getPercentileUs(99) / 1e3,
                 cancel.getPercentileUs(99.9) / 1e3,
+                report.getLatency(LatencyKind.REPLACE).getPercentileUs(99) / 1e3,
                 offBookP99Us.isPresent() ? String.format(Locale.ROOT, "%.1f", offBookP99Us.getAsLong() / 1e3) : "?",
                 report.getLatency(LatencyKind.SEND).getPercentileUs(99) / 1e3);
         long minuteCount = (accept.getSecondCount() + 59) / 60;

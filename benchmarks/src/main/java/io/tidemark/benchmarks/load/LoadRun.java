@@ -136,6 +136,7 @@ public final class LoadRun implements AutoCloseable {
         Tape tape = workload.tape();
         long endSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1) / 1e6 / replayOptions.speed());
         ClusterReplay replay = cluster.connectReplay();
+        replay.setClientCount(options.clientCount);
         history = options.skipsAudit ? null : replay.createHistory(cluster.path());
         ReplayReport report;
         ClusterFigures figures;

@@ -6,10 +6,12 @@ import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.NodeProbe;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.Counters;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.workload.history.HistoryWriter;
 import io.tidemark.workload.replay.driver.ClusterTarget;
 import io.tidemark.workload.replay.driver.EchoNode;
 import io.tidemark.workload.replay.driver.ReplayOptions;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import io.tidemark.workload.replay.report.ReplayReport;
 import io.tidemark.workload.replay.report.ReplayReport.Count;
 import io.tidemark.workload.tape.Tape;
@@ -48,6 +50,7 @@ public final class ClusterReplay {
     private final ClientConfig operatorConfig;
     private final Map<String, String> memberTokens;
     private final Directory directory;
+    private int clientCount = 1;
 
     /**
      * Connects to the cluster. Orders are sent with {@code memberTokens}, by member name, and transfers and marks
@@ -57,6 +60,12 @@ public final class ClusterReplay {
         this.operatorConfig = operatorConfig.withQueueCapacity(QUEUE_CAPACITY);
         this.memberTokens = Map.copyOf(memberTokens);
         directory = NodeProbe.fetchDirectory(operatorConfig);
+    }
+
+    /** Divides the members among {@code count} clients, each with its own connection to every gateway that they use. */
+    public void setClientCount(int count) {
+        Bounds.checkRange("client count", count, 1, directory.listMembers().size());
+        clientCount = count;
     }
 
     /** Returns when every request is answered and the resulting fills are delivered, or after the response timeout. */
@@ -85,8 +94,7 @@ public final class ClusterReplay {
     public ReplayReport recordTape(
             Tape tape, ReplayOptions options, @Nullable HistoryCapture history, Replay.ProgressListener progress)
             throws IOException, InterruptedException {
-        var target = new ClusterTarget(
-                tape, tape.getRowCount(), directory, operatorConfig, memberTokens, /* awaitsFills= */ true);
+        ReplayTarget target = ClusterTarget.createClients(tape, directory, operatorConfig, memberTokens, clientCount);
         try (OperatorClient operator = OperatorClient.connect(operatorConfig)) {
             Map<Integer, Counters> initialCounters = queryCounters(operator, options);
             warmUp(tape, options, history == null ? null : history.getSpillDirectory());

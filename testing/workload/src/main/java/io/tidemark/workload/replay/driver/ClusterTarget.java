@@ -27,6 +27,8 @@ public final class ClusterTarget implements ReplayTarget {
     private final TapeRoutes routes;
     private final int maxRowCount;
     private final boolean awaitsFills;
+    private final int clientIndex;
+    private final int clientCount;
     private final int[] rowCountsByConnection;
     private final BitSet knownAccounts = new BitSet();
     private volatile Map<Integer, Long> finalEventPositions = Map.of();
@@ -39,6 +41,20 @@ public final class ClusterTarget implements ReplayTarget {
             ClientConfig operatorConfig,
             Map<String, String> memberTokens,
             boolean awaitsFills) {
+        this(tape, maxRowCount, directory, operatorConfig, memberTokens, awaitsFills, 0, 1);
+    }
+
+    private ClusterTarget(
+            Tape tape,
+            int maxRowCount,
+            Directory directory,
+            ClientConfig operatorConfig,
+            Map<String, String> memberTokens,
+            boolean awaitsFills,
+            int clientIndex,
+            int clientCount) {
+        this.clientIndex = clientIndex;
+        this.clientCount = clientCount;
         this.awaitsFills = awaitsFills;
         this.directory = directory;
         this.operatorConfig = operatorConfig;
@@ -51,6 +67,28 @@ public final class ClusterTarget implements ReplayTarget {
                         gatewayConfigs.put(gateway, operatorConfig.withTokens(List.copyOf(tokens))));
     }
 
+    /** Returns a target for the whole tape that divides the members among {@code clientCount} clients, each with its own connections. */
+    public static ReplayTarget createClients(
+            Tape tape,
+            Directory directory,
+            ClientConfig operatorConfig,
+            Map<String, String> memberTokens,
+            int clientCount) {
+        List<ClusterTarget> clients = IntStream.range(0, clientCount)
+                .mapToObj(index -> new ClusterTarget(
+                        tape,
+                        tape.getRowCount(),
+                        directory,
+                        operatorConfig,
+                        memberTokens,
+                        /* awaitsFills= */ true,
+                        index,
+                        clientCount))
+                .toList();
+        TapeRoutes routes = clients.get(0).routes;
+        return clientCount == 1 ? clients.get(0) : new SplitTarget(clients, row -> routes.getClient(row, clientCount));
+    }
+
     @Override
     public int getConnectionCount() {
         return routes.getUnroutableConnection() + 1;
@@ -58,7 +96,9 @@ public final class ClusterTarget implements ReplayTarget {
 
     @Override
     public int getConnection(int row) {
-        return row < maxRowCount ? routes.getConnection(row) : NO_CONNECTION;
+        return row < maxRowCount && (clientCount == 1 || routes.getClient(row, clientCount) == clientIndex)
+                ? routes.getConnection(row)
+                : NO_CONNECTION;
     }
 
     @Override
@@ -102,6 +142,7 @@ public final class ClusterTarget implements ReplayTarget {
     private Map<Integer, Set<String>> selectTokens(Map<String, String> memberTokens) {
         BitSet tapeAccounts = routes.listAccounts();
         List<Directory.Account> accounts = new ArrayList<>(directory.listAccounts());
+        accounts.removeIf(account -> account.member().index() % clientCount != clientIndex);
         accounts.sort(Comparator.comparing(account -> !tapeAccounts.get(account.index())));
         Map<Integer, Set<String>> tokensByGateway = new HashMap<>();
         for (Directory.Account account : accounts) {

@@ -22,6 +22,7 @@ final class TapeRoutes {
     private final int unroutableConnection;
     private final int[] accounts;
     private final int[] accountConnections;
+    private final int[] accountMembers;
     private final int[] members;
     private final int[] memberConnections;
     private final int[] contracts;
@@ -34,6 +35,11 @@ final class TapeRoutes {
         accounts = mapNames(tape.getAccountNames(), directory::findAccount, Directory.Account::index, UNKNOWN);
         accountConnections = mapNames(
                 tape.getAccountNames(), directory::findAccount, Directory.Account::gateway, unroutableConnection);
+        accountMembers = mapNames(
+                tape.getAccountNames(),
+                directory::findAccount,
+                (Directory.Account account) -> account.member().index(),
+                0);
         members = mapNames(tape.getMemberNames(), directory::findMember, Directory.Member::index, UNKNOWN);
         memberConnections = mapNames(
                 tape.getMemberNames(),
@@ -59,6 +65,14 @@ final class TapeRoutes {
             case NEW, CANCEL, REPLACE -> accountConnections[tape.getAccount(row)];
             case DEPOSIT, WITHDRAW -> memberConnections[tape.getMember(row)];
             case MARK -> contractConnections[tape.getContract(row)];
+        };
+    }
+
+    /** Returns which of {@code clientCount} clients sends {@code row}. A client has every n-th member, and the first is also the operator. */
+    int getClient(int row, int clientCount) {
+        return switch (tape.getAction(row)) {
+            case NEW, CANCEL, REPLACE -> accountMembers[tape.getAccount(row)] % clientCount;
+            case DEPOSIT, WITHDRAW, MARK -> 0;
         };
     }
 
