@@ -35,7 +35,7 @@ After that fix, 3 of 4,000 seeds of this run failed:
 |---|---|---|
 | 7000677 | The audit took a step for a wrong accept, because an earlier reserve funded a part of it. The unfunded 816.50 were within a step of 1,160 | The audit now compares the unfunded part |
 | 7003430 | **B622.** A cut-off shard's hold limits new credit, but recalls no reserve. A new close fitted the reserve of an order from before the move | Open. No fix was tried |
-| 7000860 | **B623.** An operator marked a contract 22% down, beyond its limit of 10%, while its owner was cut off from the shard | Open. No fix was tried; such a mark would have to wait until the shards have its bounds |
+| 7000860 | **B623.** An operator marked a contract 22% down, beyond its limit of 10%, while its owner was cut off from the shard | [Fixed](bugs/b623-mark-beyond-the-bounds.md) |
 
 Two leads are not traced. By reading, B621's exemption can still pass such a close while a deficit is due or carried. And one restore of a backup changed a hedged member's `frozen` from 705.00 to 685.00, which is four
 calendar charges, so `FaultTest` now allows that figure less than one lot margin of difference, and compares every order instead.

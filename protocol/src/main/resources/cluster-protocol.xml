@@ -490,6 +490,13 @@
     <field name="markNumber" id="5" type="int64" description="From shard 0, its change number. From an engine, that of the contract's latest such mark"/>
   </sbe:message>
 
+  <!-- An engine to shard 0: a SetMark beyond the daily limits waits for wider bounds. Shard 0 to all shards, and then to the gateways and
+       that engine: the contract's bounds include the price. -->
+  <sbe:message name="PriceBound" id="720" sinceVersion="5">
+    <field name="price" id="1" type="int64"/>
+    <field name="contract" id="2" type="int32"/>
+  </sbe:message>
+
   <!-- Shard 0 to the engines of a product: an operator confirms the current marks and the fills so far. -->
   <sbe:message name="ConfirmMarks" id="506" sinceVersion="5">
     <field name="product" id="1" type="int32" description="-1 for all"/>

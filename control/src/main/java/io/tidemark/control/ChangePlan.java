@@ -31,8 +31,10 @@ public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) 
         KILL_SWITCH,
         /** Goes straight to the member's shard, and never during a settlement, whose gains the operator has not seen. */
         GAIN_RELEASE,
-        /** Goes straight to the engines of the contracts and to their owners. */
-        MARK
+        /** Goes like {@code SETTING}, to the engines of the contracts and to their owners. A mark beyond the limits also goes to all shards and gateways. */
+        MARK,
+        /** Goes to all shards, and then to the gateways and the engine that asked for it. It waits for a settlement, which resets the bounds. */
+        PRICE_BOUND
     }
 
     /** The token of an added member follows the addition, and replaces none. */

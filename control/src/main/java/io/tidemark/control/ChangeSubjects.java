@@ -3,6 +3,7 @@ package io.tidemark.control;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
+import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
@@ -59,6 +60,10 @@ public final class ChangeSubjects {
             } else if (templateId == OperatorMarkDecoder.TEMPLATE_ID) {
                 int contract = Messages.wrapDecoder(new OperatorMarkDecoder(), buffer, 0)
                         .contract();
+                readSubjects.add(LISTING + referenceData.getContract(contract).name());
+            } else if (templateId == PriceBoundDecoder.TEMPLATE_ID) {
+                int contract =
+                        Messages.wrapDecoder(new PriceBoundDecoder(), buffer, 0).contract();
                 readSubjects.add(LISTING + referenceData.getContract(contract).name());
             }
         }

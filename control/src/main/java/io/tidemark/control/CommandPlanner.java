@@ -105,6 +105,11 @@ public final class CommandPlanner {
         return new ChangePlan(ChangePlan.Kind.PROBE, List.of(), List.of(selectGroups(Role.ENGINE, Role.LEDGER)));
     }
 
+    /** Plans an engine's request to widen the bounds of {@code contract} to {@code price}. */
+    public ChangePlan planBound(int contract, long price) {
+        return markPlanner.planBound(contract, price, settings.getReferenceData());
+    }
+
     private ChangePlan planAccounts(List<Command.NewAccount> accounts) {
         if (accounts.isEmpty()) {
             throw new InvalidInputException("accounts must not be empty");

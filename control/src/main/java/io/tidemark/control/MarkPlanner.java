@@ -3,10 +3,12 @@ package io.tidemark.control;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.ConfirmMarksEncoder;
 import io.tidemark.protocol.wire.OperatorMarkEncoder;
+import io.tidemark.protocol.wire.PriceBoundEncoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.reference.model.Contract;
@@ -37,10 +39,26 @@ final class MarkPlanner {
                         .contract(marked)
                         .closedDay(ANY_DAY)
                         .wholeProduct(Messages.toFlag(isWholeProduct)));
-        return createPlan(
+        ChangePlan plan = createPlan(
                 message,
                 index -> isWholeProduct ? data.getContract(index).product() == product : index == marked,
                 data);
+        // A group with stale price sets assumes the day's bounds, which this mark widens.
+        if (!data.getContract(marked).isWithinDailyLimits(command.price())) {
+            layout.listGroups(Role.LEDGER).forEach(plan.stages().get(0)::set);
+            layout.listGroups(Role.GATEWAY).forEach(plan.stages().get(2)::set);
+        }
+        return plan;
+    }
+
+    ChangePlan planBound(int contract, long price, ReferenceData data) {
+        byte[] message = Messages.encode(
+                new PriceBoundEncoder(), bound -> bound.price(price).contract(contract));
+        List<BitSet> stages = List.of(new BitSet(), new BitSet(), new BitSet());
+        layout.listGroups(Role.LEDGER).forEach(stages.get(0)::set);
+        layout.listGroups(Role.GATEWAY).forEach(stages.get(2)::set);
+        stages.get(2).set(layout.getEngineGroup(data.getContract(contract).engine()));
+        return new ChangePlan(ChangePlan.Kind.PRICE_BOUND, List.of(message), stages);
     }
 
     ChangePlan planConfirmation(Command.ConfirmMarks command, ReferenceData data) {
@@ -66,7 +84,7 @@ final class MarkPlanner {
         return index;
     }
 
-    /** An engine defers the mark of a contract that it does not know yet. The two empty stages wait for that contract's listing. */
+    /** An engine defers the mark of a contract that it does not know yet. The later stages wait for that contract's listing. */
     private ChangePlan createPlan(byte[] message, IntPredicate contractFilter, ReferenceData data) {
         BitSet engines = new BitSet();
         for (int index = 0; index < data.getContractCount(); index++) {

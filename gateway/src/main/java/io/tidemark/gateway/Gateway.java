@@ -91,6 +91,7 @@ import io.tidemark.protocol.wire.MarginCallStatusDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckEncoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderCapacityDecoder;
@@ -98,6 +99,7 @@ import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PollAgesDecoder;
+import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenAfterFillsDecoder;
@@ -787,6 +789,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
                     }
                 }
             }
+            case OperatorMarkDecoder.TEMPLATE_ID, PriceBoundDecoder.TEMPLATE_ID -> {
+                margins.onOperatorMark(buffer, offset);
+                reviewStaleReserves();
+            }
             case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
             case ChangeEndDecoder.TEMPLATE_ID -> {
                 long changeNumber =
@@ -819,6 +825,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
                     ExchangeSettings.decodeChangeNumber(buffer, offset), layout, writer);
         }
         if (updates.stream().anyMatch(Gateway::changesMargin)) {
+            reserveReviews.reviewAccounts(accounts.getAccounts());
+        } else if (updates.stream().anyMatch(ReferenceUpdate.SetPriceLimits.class::isInstance)) {
+            reviewStaleReserves();
+        }
+    }
+
+    /** Follows wider price bounds, which a reserve covers for each stale mark. */
+    private void reviewStaleReserves() {
+        if (margins.getStaleCount() > 0) {
             reserveReviews.reviewAccounts(accounts.getAccounts());
         }
     }

@@ -85,6 +85,7 @@ import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.PollAgesDecoder;
 import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.PositionQueryDecoder;
+import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.PriceProgressDecoder;
 import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
@@ -373,6 +374,13 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case MarkChangeDecoder.TEMPLATE_ID -> {
                 MarkChangeDecoder mark = Messages.wrapDecoder(new MarkChangeDecoder(), buffer, offset);
                 changeLog.addMark(mark.actor(), mark.contract(), mark.price());
+            }
+            case PriceBoundDecoder.TEMPLATE_ID -> {
+                if (shard.index == LedgerRequest.AUTHORITY_SHARD) {
+                    authority.onBoundRequest(Messages.wrapDecoder(new PriceBoundDecoder(), buffer, offset));
+                } else {
+                    receiver.onMessage(buffer, offset);
+                }
             }
             default -> receiver.onMessage(buffer, offset);
         }

@@ -9,6 +9,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.wire.ConfirmMarksDecoder;
 import io.tidemark.protocol.wire.ContractReportDecoder;
 import io.tidemark.protocol.wire.DiscardEvidenceDecoder;
@@ -19,6 +20,7 @@ import io.tidemark.protocol.wire.OperatorMarkEncoder;
 import io.tidemark.protocol.wire.PollDecoder;
 import io.tidemark.protocol.wire.PollResponseDecoder;
 import io.tidemark.protocol.wire.PositionTotalDecoder;
+import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.PriceProbeDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
@@ -51,6 +53,7 @@ public final class EngineMarks {
     private final MarkPoller poller;
     private final PricePublisher publisher;
     private final PendingProbes probes;
+    private final DeferredMarks deferredMarks;
     private final PreviousMarks previousMarks = new PreviousMarks();
     private final EarlyMessages earlyMessages = new EarlyMessages();
     private final PriceProbeDecoder probeDecoder = new PriceProbeDecoder();
@@ -85,6 +88,7 @@ public final class EngineMarks {
                 engine, layout, referenceData, openInterests, table, orders, depths, suspendedContracts, writer);
         poller = new MarkPoller(engine, layout, table, reporter, writer);
         publisher = new PricePublisher(layout, table, poller, outbox, writer);
+        deferredMarks = new DeferredMarks(layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD), writer);
         probes = new PendingProbes(layout, poller, publisher, outbox, writer);
         setReferenceData(referenceData);
     }
@@ -130,6 +134,12 @@ public final class EngineMarks {
                     onOperatorMark(mark, sourceGroup);
                 }
             }
+            case PriceBoundDecoder.TEMPLATE_ID -> {
+                PriceBoundDecoder bound = Messages.wrapDecoder(new PriceBoundDecoder(), buffer, offset);
+                if (deferredMarks.tryReleaseMark(bound.contract(), bound.price())) {
+                    deliverMark(bound.contract(), bound.price());
+                }
+            }
             case ConfirmMarksDecoder.TEMPLATE_ID -> {
                 int product = Messages.wrapDecoder(new ConfirmMarksDecoder(), buffer, offset)
                         .product();
@@ -154,6 +164,15 @@ public final class EngineMarks {
     /** Applies a mark that an operator has sent to this engine. Its confirmation precedes every later fill. */
     void submitMark(int contract, long price) {
         reporter.confirmContract(contract);
+        if (referenceData.getContract(contract).isWithinDailyLimits(price)) {
+            deferredMarks.supersedeMark(contract);
+            deliverMark(contract, price);
+        } else {
+            deferredMarks.deferMark(contract, price);
+        }
+    }
+
+    private void deliverMark(int contract, long price) {
         if (table.isOwned(contract)) {
             applyMark(contract, price, /* isWholeProduct= */ false, NO_MARK_NUMBER);
             return;
@@ -183,6 +202,7 @@ public final class EngineMarks {
     /** Sets the marks to the settlement prices in the reference data. Every shard gets them before the engine's {@code DayClosed}. */
     public void beginDay(int lastClosedDay) {
         closedDay = lastClosedDay;
+        deferredMarks.supersedeAllMarks();
         reporter.beginDay();
         table.beginDay();
         publisher.publishChanges(closedDay, /* isFromOperator= */ true);
@@ -219,6 +239,7 @@ public final class EngineMarks {
         probes.writeSnapshot(output);
         previousMarks.writeSnapshot(output);
         earlyMessages.writeSnapshot(output);
+        deferredMarks.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input, ReferenceData data) throws IOException {
@@ -231,6 +252,7 @@ public final class EngineMarks {
         probes.readSnapshot(input);
         previousMarks.readSnapshot(input);
         earlyMessages.readSnapshot(input);
+        deferredMarks.readSnapshot(input);
     }
 
     /** Resting orders are no evidence, because they may precede an operator's mark. */
@@ -295,6 +317,7 @@ public final class EngineMarks {
             reporter.listOwnContracts(referenceData.getContract(contract).product())
                     .filter(marked -> isWholeProduct || marked == contract)
                     .forEach(marked -> {
+                        deferredMarks.supersedeMark(marked);
                         reporter.confirmContract(marked);
                         reporter.discardEvidenceOnce(marked, mark.markNumber());
                     });

@@ -4,18 +4,19 @@ import io.tidemark.gateway.state.Contracts;
 import io.tidemark.margin.CreditRanges;
 import io.tidemark.margin.LinearBounds;
 import io.tidemark.margin.MarginRanges;
+import io.tidemark.marks.PriceBounds;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceData;
-import io.tidemark.reference.model.Contract;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.agrona.DirectBuffer;
 
 /**
  * The lot margins by which close reserves are computed. They follow the marks at most once in an interval, so that an account's cached
- * figures stay valid in between. A contract whose mark is stale counts at every price within its widest limits of the day.
+ * figures stay valid in between. A contract whose mark is stale counts at every price within its {@link PriceBounds}.
  */
 public final class SampledMargins {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -28,9 +29,7 @@ public final class SampledMargins {
     private LinearBounds linearBounds;
     private CreditRanges creditRanges;
 
-    // By contract, the widest limits of the day.
-    private long[] lowerLimits = {};
-    private long[] upperLimits = {};
+    private final PriceBounds bounds = new PriceBounds();
 
     /** By contract, the mark of the latest sample. */
     private long[] marks = {};
@@ -50,7 +49,7 @@ public final class SampledMargins {
         this.contracts = contracts;
         this.engines = engines;
         createCalculators(referenceData);
-        for (int contract = 0; contract < lowerLimits.length; contract++) {
+        for (int contract = 0; contract < marks.length; contract++) {
             marks[contract] = contracts.getMark(contract);
             ranges.setPrices(contract, marks[contract], marks[contract]);
         }
@@ -126,7 +125,13 @@ public final class SampledMargins {
     }
 
     public void onDayClosed() {
-        widenLimits(/* keptCount= */ 0);
+        bounds.beginDay(terms);
+    }
+
+    /** Widens the bounds of stale marks to an operator's mark. */
+    public void onOperatorMark(DirectBuffer buffer, int offset) {
+        bounds.applyOperatorMark(buffer, offset);
+        sampleMarks();
     }
 
     public void sampleMarksIfDue() {
@@ -138,7 +143,7 @@ public final class SampledMargins {
     public void sampleMarks() {
         boolean hasChanged = false;
         staleCount = 0;
-        for (int contract = 0; contract < lowerLimits.length; contract++) {
+        for (int contract = 0; contract < marks.length; contract++) {
             long mark = contracts.getMark(contract);
             markChangeNs = mark == marks[contract] ? markChangeNs : nowNs;
             marks[contract] = mark;
@@ -147,7 +152,9 @@ public final class SampledMargins {
             } else {
                 staleCount++;
                 hasChanged |= ranges.setPrices(
-                        contract, Math.min(mark, lowerLimits[contract]), Math.max(mark, upperLimits[contract]));
+                        contract,
+                        Math.min(mark, bounds.getLowerBound(contract)),
+                        Math.max(mark, bounds.getUpperBound(contract)));
             }
         }
         hasNewMarks = false;
@@ -161,8 +168,7 @@ public final class SampledMargins {
 
     public void writeSnapshot(DataOutput output) throws IOException {
         ranges.writeTo(output);
-        Snapshots.writeLongs(output, lowerLimits);
-        Snapshots.writeLongs(output, upperLimits);
+        bounds.writeSnapshot(output);
         Snapshots.writeLongs(output, marks);
         Snapshots.writeLongs(output, markChangeNs, version, periodicSampleNs, earliestSampleNs);
         output.writeInt(staleCount);
@@ -172,8 +178,7 @@ public final class SampledMargins {
     public void readSnapshot(DataInput input, ReferenceData referenceData) throws IOException {
         createCalculators(referenceData);
         ranges.readFrom(input);
-        Snapshots.readLongs(input, lowerLimits);
-        Snapshots.readLongs(input, upperLimits);
+        bounds.readSnapshot(input);
         Snapshots.readLongs(input, marks);
         markChangeNs = input.readLong();
         version = input.readLong();
@@ -190,19 +195,7 @@ public final class SampledMargins {
         linearBounds = new LinearBounds(ranges);
         creditRanges = new CreditRanges(ranges);
         marks = Arrays.copyOf(marks, terms.getContractCount());
-        widenLimits(lowerLimits.length);
-    }
-
-    /** Extends the limits of the first {@code keptCount} contracts to the current ones, and replaces the others. */
-    private void widenLimits(int keptCount) {
-        lowerLimits = Arrays.copyOf(lowerLimits, terms.getContractCount());
-        upperLimits = Arrays.copyOf(upperLimits, terms.getContractCount());
-        for (int index = 0; index < lowerLimits.length; index++) {
-            Contract contract = terms.getContract(index);
-            boolean isKept = index < keptCount;
-            lowerLimits[index] = Math.min(contract.lowerLimit(), isKept ? lowerLimits[index] : Long.MAX_VALUE);
-            upperLimits[index] = Math.max(contract.upperLimit(), isKept ? upperLimits[index] : Long.MIN_VALUE);
-        }
+        bounds.applyLimits(terms);
     }
 
     private void updateCalculators() {

@@ -18,6 +18,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
+import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.reference.exchange.CarriedImbalance;
 import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.replication.entry.StateMachine;
@@ -39,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeAuthority {
     /** Per kind of plan and for halts, so that stalled changes never keep a kill switch or a halt from being accepted. */
     static final int MAX_ROLLOUT_COUNT = 1_000;
+
+    /** The key of a rollout that no command has started. */
+    private static final String NO_KEY = "";
 
     private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -113,6 +117,12 @@ public final class ChangeAuthority {
         }
     }
 
+    public void onBoundRequest(PriceBoundDecoder request) {
+        ChangePlan plan = planner.planBound(request.contract(), request.price());
+        var rollout = new Rollout(++changeCount, NO_KEY, plan, shard.getReferenceData());
+        rolloutsByNumber.put(rollout.changeNumber, rollout);
+    }
+
     public void onAck(int group, ChangeAckDecoder ack) {
         Rollout rollout = rolloutsByNumber.get(ack.changeNumber());
         // A gateway that was lost acknowledges changes that completed without it.
@@ -132,11 +142,19 @@ public final class ChangeAuthority {
         Map<String, Integer> readerStageCounts = new HashMap<>();
         for (Iterator<Rollout> rollouts = rolloutsByNumber.values().iterator(); rollouts.hasNext(); ) {
             Rollout rollout = rollouts.next();
+            if (rollout.getStartedStageCount() == 0) {
+                if (streamRollouts(ChangePlan.Kind.SETTLEMENT).findAny().isPresent()) {
+                    continue;
+                }
+                startFirstStage(rollout);
+            }
             if (!rollout.areAllStagesStarted()) {
                 advanceInOrder(rollout, writerStageCounts, readerStageCounts);
             }
             if (rollout.plan.kind() != ChangePlan.Kind.PROBE && rollout.isComplete(shard.layout, leases)) {
-                changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
+                if (rollout.plan.kind() != ChangePlan.Kind.PRICE_BOUND) {
+                    changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
+                }
                 rollouts.remove();
                 // A lost gateway has the terms and the spreads in its channel, but cannot announce them.
                 if (rollout.subjects.setsMarginTerms()) {
@@ -236,7 +254,8 @@ public final class ChangeAuthority {
         Rollout probe = Objects.requireNonNull(rolloutsByNumber.get(settlement.probeNumber()));
         // A settlement at the marks needs the price set of a mark that still waits for its contract's listing.
         boolean isAnswered = probe.isComplete(shard.layout, leases)
-                && streamRollouts(ChangePlan.Kind.MARK).allMatch(mark -> mark.isComplete(shard.layout, leases));
+                && streamRollouts(ChangePlan.Kind.MARK).allMatch(mark -> mark.isComplete(shard.layout, leases))
+                && streamRollouts(ChangePlan.Kind.PRICE_BOUND).allMatch(Rollout::areAllStagesStarted);
         String outdatedContract = review.findOutdatedMark(
                 (Command.Settle) settlement.command(), settlement.deadlineNs() - PROBE_TIMEOUT_NS);
         if ((!isAnswered || outdatedContract != null) && shard.getNowNs() < settlement.deadlineNs()) {
@@ -270,6 +289,11 @@ public final class ChangeAuthority {
     private void startRollout(String key, ChangePlan plan) {
         Rollout rollout = new Rollout(++changeCount, key, plan, shard.getReferenceData());
         rolloutsByNumber.put(rollout.changeNumber, rollout);
+        startFirstStage(rollout);
+    }
+
+    private void startFirstStage(Rollout rollout) {
+        ChangePlan plan = rollout.plan;
         plan.messages().forEach(message -> ExchangeSettings.setChangeNumber(message, rollout.changeNumber));
         rollout.advanceStages(shard, 1);
         plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));

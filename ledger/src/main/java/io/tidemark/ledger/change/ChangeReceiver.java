@@ -24,6 +24,7 @@ import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
+import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
@@ -93,8 +94,12 @@ public final class ChangeReceiver {
                 updates.forEach(this::onReferenceUpdate);
                 members.adoptReferenceData();
             }
-            case OperatorMarkDecoder.TEMPLATE_ID, ConfirmMarksDecoder.TEMPLATE_ID -> {
-                // The engines' price sets and confirmations have their effect.
+            case OperatorMarkDecoder.TEMPLATE_ID, PriceBoundDecoder.TEMPLATE_ID -> {
+                marks.onOperatorMark(buffer, offset);
+                monitor.onBoundsChange();
+            }
+            case ConfirmMarksDecoder.TEMPLATE_ID -> {
+                // The engines' confirmations have its effect.
             }
             case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
@@ -161,6 +166,8 @@ public final class ChangeReceiver {
     private void onReferenceUpdate(ReferenceUpdate update) {
         if (update.setsMarginTerms()) {
             corrector.onMarginRateChange();
+        } else if (update instanceof ReferenceUpdate.SetPriceLimits) {
+            monitor.onBoundsChange();
         } else if (update instanceof ReferenceUpdate.SetDefaultLimit defaultLimit) {
             changedResources.addAll(limits.applyDefault(defaultLimit));
         } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {

@@ -62,7 +62,9 @@ final class Rollout {
     private boolean isStageDone() {
         boolean opensNextDay = plan.kind() == ChangePlan.Kind.SETTLEMENT
                 && startedStageCount == plan.stages().size() - 1;
-        return plan.kind() == ChangePlan.Kind.SETTING || (opensNextDay ? incompleteGroups : unappliedGroups).isEmpty();
+        return plan.kind() == ChangePlan.Kind.SETTING
+                || plan.kind() == ChangePlan.Kind.MARK
+                || (opensNextDay ? incompleteGroups : unappliedGroups).isEmpty();
     }
 
     private void startStage(Shard shard) {

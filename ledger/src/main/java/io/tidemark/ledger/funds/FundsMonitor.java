@@ -139,6 +139,11 @@ public final class FundsMonitor {
         hasNewReport |= exposures.onReport(gateway, report, feeds.getStaleEngines());
     }
 
+    /** Has this entry adjust the holds for stale feeds, so that they cover the new bounds before the change completes. */
+    public void onBoundsChange() {
+        feeds.expireHolds();
+    }
+
     /** Probes the engines, and adjusts the holds for the stale ones. */
     public void reviewFeeds() {
         boolean isNewInterval = feeds.reviewFeeds();
@@ -257,7 +262,7 @@ public final class FundsMonitor {
     }
 
     private long computeStaleLoss(LedgerMember member) {
-        if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds)) {
+        if (staleExposure == null || !staleExposure.isComputedFrom(shard.getReferenceData(), feeds, marks)) {
             staleExposure = new StaleExposure(shard.getReferenceData(), feeds, marks, earlierMarginRates);
         }
         return staleExposure.computeLoss(member, members.getMemberPositions(), marks);

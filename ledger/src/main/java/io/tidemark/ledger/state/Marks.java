@@ -1,5 +1,6 @@
 package io.tidemark.ledger.state;
 
+import io.tidemark.marks.PriceBounds;
 import io.tidemark.marks.PriceSets;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceData;
@@ -9,6 +10,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** The marks of the latest complete price sets, and a version that counts the changes of marks and margin terms. */
@@ -21,10 +23,10 @@ public final class Marks {
     private long[] prices = {};
     private long[] confirmationCounts = {};
 
-    /** The widest limits of the day. A stale price set lacks their changes. */
-    private long[] lowerLimits = {};
+    private final PriceBounds bounds = new PriceBounds();
 
-    private long[] upperLimits = {};
+    /** Changes whenever a result of {@link #getLowerBound} or {@link #getUpperBound} may have. It serves caches, so it is not in snapshots. */
+    private long boundsRevision;
 
     private long version;
 
@@ -50,24 +52,26 @@ public final class Marks {
         int knownCount = prices.length;
         prices = Arrays.copyOf(prices, contracts.size());
         confirmationCounts = Arrays.copyOf(confirmationCounts, prices.length);
-        lowerLimits = Arrays.copyOf(lowerLimits, prices.length);
-        upperLimits = Arrays.copyOf(upperLimits, prices.length);
-        for (int index = 0; index < prices.length; index++) {
-            Contract contract = contracts.get(index);
-            if (index >= knownCount) {
-                prices[index] = contract.settlementPrice();
-                resetLimits(index);
-            }
-            lowerLimits[index] = Math.min(lowerLimits[index], contract.lowerLimit());
-            upperLimits[index] = Math.max(upperLimits[index], contract.upperLimit());
+        for (int index = knownCount; index < prices.length; index++) {
+            prices[index] = contracts.get(index).settlementPrice();
         }
+        bounds.applyLimits(shard.getReferenceData());
     }
 
     /** Follows the last engine's close. */
     public void beginDay() {
-        for (int contract = 0; contract < prices.length; contract++) {
-            resetLimits(contract);
-        }
+        bounds.beginDay(shard.getReferenceData());
+        boundsRevision++;
+    }
+
+    /** Widens the bounds to an operator's mark. The mark itself arrives in a price set. */
+    public void onOperatorMark(DirectBuffer buffer, int offset) {
+        bounds.applyOperatorMark(buffer, offset);
+        boundsRevision++;
+    }
+
+    public long getBoundsRevision() {
+        return boundsRevision;
     }
 
     public long getPrice(int contract) {
@@ -76,6 +80,7 @@ public final class Marks {
 
     /** Adopts the mark of a complete price set, and returns whether it changed. */
     public boolean updatePrice(int contract) {
+        boundsRevision++;
         long price = priceSets.getPrices(contract).mark;
         if (prices[contract] == price) {
             return false;
@@ -87,11 +92,11 @@ public final class Marks {
 
     /** Returns the lowest price that a fill can have had today, or that trades can give the mark. */
     public long getLowerBound(int contract) {
-        return Math.min(lowerLimits[contract], priceSets.getPrices(contract).lowerBound);
+        return Math.min(bounds.getLowerBound(contract), priceSets.getPrices(contract).lowerBound);
     }
 
     public long getUpperBound(int contract) {
-        return Math.max(upperLimits[contract], priceSets.getPrices(contract).upperBound);
+        return Math.max(bounds.getUpperBound(contract), priceSets.getPrices(contract).upperBound);
     }
 
     /** Applies a {@code MarkConfirmation}: the {@link UnconfirmedFills} of all members in the contract lapse. */
@@ -120,9 +125,9 @@ public final class Marks {
 
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(version);
-        for (long[] values : List.of(prices, confirmationCounts, lowerLimits, upperLimits)) {
-            Snapshots.writeLongs(output, values);
-        }
+        Snapshots.writeLongs(output, prices);
+        Snapshots.writeLongs(output, confirmationCounts);
+        bounds.writeSnapshot(output);
         priceSets.writeSnapshot(output);
     }
 
@@ -130,14 +135,9 @@ public final class Marks {
         adoptReferenceData();
         valuation = null;
         version = input.readLong();
-        for (long[] values : List.of(prices, confirmationCounts, lowerLimits, upperLimits)) {
-            Snapshots.readLongs(input, values);
-        }
+        Snapshots.readLongs(input, prices);
+        Snapshots.readLongs(input, confirmationCounts);
+        bounds.readSnapshot(input);
         priceSets.readSnapshot(input, shard.getReferenceData());
-    }
-
-    private void resetLimits(int contract) {
-        lowerLimits[contract] = shard.getReferenceData().getContract(contract).lowerLimit();
-        upperLimits[contract] = shard.getReferenceData().getContract(contract).upperLimit();
     }
 }

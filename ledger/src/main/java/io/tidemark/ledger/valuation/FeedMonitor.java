@@ -96,6 +96,11 @@ public final class FeedMonitor {
         return false;
     }
 
+    /** Ends the current interval of {@link #reviewFeeds}. */
+    public void expireHolds() {
+        nextExposureNs = 0;
+    }
+
     public long getNextDeadlineNs() {
         return Math.min(
                 Math.min(probes.getNextDeadlineNs(), nextReviewNs),

@@ -16,6 +16,7 @@ public final class StaleExposure {
     private final ReferenceData referenceData;
     private final BitSet staleEngines;
     private final BitSet staleContracts;
+    private final long boundsRevision;
 
     /** The most that a fill on a stale engine can lose, and need as further margin, per cent of its freeze. */
     private final double maxLossRatio;
@@ -26,6 +27,7 @@ public final class StaleExposure {
         this.referenceData = referenceData;
         staleEngines = (BitSet) feeds.getStaleEngines().clone();
         staleContracts = (BitSet) feeds.getStaleContracts().clone();
+        boundsRevision = marks.getBoundsRevision();
         double ratio = 0;
         for (int index = 0; index < referenceData.getContractCount(); index++) {
             Contract contract = referenceData.getContract(index);
@@ -54,8 +56,9 @@ public final class StaleExposure {
         maxLossRatio = ratio;
     }
 
-    public boolean isComputedFrom(ReferenceData data, FeedMonitor feeds) {
+    public boolean isComputedFrom(ReferenceData data, FeedMonitor feeds, Marks marks) {
         return referenceData.equals(data)
+                && boundsRevision == marks.getBoundsRevision()
                 && staleEngines.equals(feeds.getStaleEngines())
                 && staleContracts.equals(feeds.getStaleContracts());
     }

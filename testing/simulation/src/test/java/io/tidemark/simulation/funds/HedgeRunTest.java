@@ -29,9 +29,6 @@ class HedgeRunTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B623: the hold for stale prices does not cover an operator's mark beyond the daily limits",
-            withExceptions = AssertionError.class)
     void markBeyondTheLimitsBindsWhileItsOwnerIsCutOffFromTheShard() {
         assertThat(runSeed(7_000_860)).isPositive();
     }

@@ -29,6 +29,8 @@ public final class EngineImporter {
         HolderSection.writeSnapshot(getField(engine, "holder", Holder.class), output);
         new MarksSection(engine, output).writeSnapshot();
         getField(engine, "earlyMarks", EarlyMessages.class).writeSnapshot(output);
+        // DeferredMarks: none.
+        output.writeInt(0);
         getField(engine, "reporter", Reporter.class).writeSnapshot(output);
         getField(engine, "pacer", StepPacer.class).writeSnapshot(output);
         getField(engine, "selected", SelectedOrders.class).scan.writeSnapshot(output);
