@@ -321,7 +321,7 @@ The same model read the changed assertions of the tests and of the simulator's c
 |---|---|
 | `AllocationPolicyTest`, two replaced assertions | Weaker: nothing bounded the requests that a flood costs other members. Both old ones passed, and are back |
 | Its bounds of 3 and 6 false rejects, 0 in 0.2.0 | **Still weaker**, now 3 and 1. Each must be a replace that W2's rule holds back, and any other cause fails. Three cases still use roomy limits |
-| `FairPricePropertyTest` | The old seeds and assertions. An operator then repaired any wrong mark, which [B29](b29-thin-contract-withdrawal.md) has undone |
+| `FairPricePropertyTest` | The old seeds and assertions. An operator then repaired any wrong mark, which [B29](bugs/b29-thin-contract-withdrawal.md) has undone |
 | `RecoveryCheck` (bde185c) | Right: the last cent is still exact. It bounds held gains only from above, and `HeldGainsTest` has the exact amounts |
 | `ArchiveCheck` | As exact. It derives the rows of an expiry from the client's fills |
 | `PreviousClientTest` | Right: it exempts only `HALTED`, whose translation both old clients must receive |

@@ -1,9 +1,9 @@
 # Funding closes, far prices and resting orders
 
-Release 0.5.0 replaced the search with [bounds of the hedge credit](b500-hedge-credit-reserves.md). The rigorous bound below is now `LinearBounds`.
+Release 0.5.0 replaced the search with [bounds of the hedge credit](bugs/b500-hedge-credit-reserves.md). The rigorous bound below is now `LinearBounds`.
 
-This is the design of release 0.3.0. The files of [B2](b02-reserve-lent-before-fill.md), [B10](b10-close-bound-explodes.md), [B12](b12-unfunded-reserve.md),
-[B13](b13-unreported-hedge.md) and [B15](b15-missed-subset.md) record what replaced its window, its search and its rate limit.
+This is the design of release 0.3.0. The files of [B2](bugs/b02-reserve-lent-before-fill.md), [B10](bugs/b10-close-bound-explodes.md), [B12](bugs/b12-unfunded-reserve.md),
+[B13](bugs/b13-unreported-hedge.md) and [B15](bugs/b15-missed-subset.md) record what replaced its window, its search and its rate limit.
 
 ## The problems
 

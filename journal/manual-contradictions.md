@@ -15,14 +15,14 @@ It read the code, and ran tests only for 11 and 13.
 | 8 | An exact reserve | The search no longer misses a subset (B15). formats.md now names the upper bound at the search's limit |
 | 9 | Every order that fits is accepted | The limit of 250 searches is gone. A stale feed means an unreachable engine, so formats.md now says "every group is reachable" for "no partition" |
 | 10 | Reducing replaces always pass | Text corrected three times: each sentence meant one check, of a shortfall, of credit or of an overload. A halt and the limits refuse them as documented |
-| 11 | Cancels have no limit | **The code broke the promise**, and an earlier edit had weakened the text. Fixed: [B207](b207-fix-cancel-overloaded.md) |
-| 12 | Cancels within 1 s in a flood | **The code breaks the promise** beyond the rate at which a gateway can reject. The promise stays, and [B62](b62-cancels-behind-excess.md) is open |
-| 13 | One broken link cancels no order | **The code broke the promise** twice. Fixed for a fill's top-up ([B205](b205-broken-link-cancels-top-up.md)), open for a close reserve ([B206](b206-broken-link-cancels-close.md)) |
+| 11 | Cancels have no limit | **The code broke the promise**, and an earlier edit had weakened the text. Fixed: [B207](bugs/b207-fix-cancel-overloaded.md) |
+| 12 | Cancels within 1 s in a flood | **The code breaks the promise** beyond the rate at which a gateway can reject. The promise stays, and [B62](bugs/b62-cancels-behind-excess.md) is open |
+| 13 | One broken link cancels no order | **The code broke the promise** twice. Fixed for a fill's top-up ([B205](bugs/b205-broken-link-cancels-top-up.md)), open for a close reserve ([B206](bugs/b206-broken-link-cancels-close.md)) |
 | 14 | A replaced token at a fenced gateway | Already fixed in the code (B22): the command waits for that gateway |
 | 15 | The first result of a transfer | Already right: protocol.md names the 20,000 ids of `TransferHistory` |
 | 16 | An account event for every request | Text corrected in gateway.md: or a `RequestResult` |
 | 17 | When `accepted` follows | Already right: formats.md names the undecided order |
-| 18 | Old clients keep working | **The code breaks the promise** for Java clients before 0.3.0 after a listing. The promise stays, and [B49](b49-expiry-without-event.md) is open |
+| 18 | Old clients keep working | **The code breaks the promise** for Java clients before 0.3.0 after a listing. The promise stays, and [B49](bugs/b49-expiry-without-event.md) is open |
 | 19 | Orders of a lost gateway | Already right: simulation.md says "all three replicas" |
 | 20 | 5 s to return | Text corrected in cancels.md: FIX adds three heartbeat intervals |
 | 21 | Cash | Text corrected in formats.md: it includes settled profit |

@@ -40,7 +40,7 @@ A model that wrote none of these changes read each diff since 1ded96dc, and for 
 |---|---|
 | `CloseCalculatorTest` | Stricter in what matters: the reserve may no longer be too low, and is exact for two closes. It had lost its upper bound, and tried partial fills only to excuse a high result. Both are restored, the second for up to 5,000 combinations, and it passes. 35 of 5,000 results exceed the worst fills that it tries; the limit is still 50. Its closed form of 720 is tighter than the former 1,260 |
 | `AllocationPolicyTest` | Every assertion of 0.3.0 is unchanged, but one is expected to fail (B102). The test over 30 seeds that stands in for it is **weaker**: it allows 90 false rejects and 16 unexplained ones, where 0.3.0 had 64 and 9. The bounds of 3 and 1, which were 0 in 0.2.0, and the three cases with roomy limits remain |
-| `CloseFundingTest.pipelinedReplaces...` | **Weaker.** Its new deposit hides a replace that passed before and is now refused, as a run confirmed. That is [B305](b305-reduced-close-needs-funds.md), and `ReducedCloseFundingTest` has the former expectation. The assertion on the second replace is as strict |
+| `CloseFundingTest.pipelinedReplaces...` | **Weaker.** Its new deposit hides a replace that passed before and is now refused, as a run confirmed. That is [B305](bugs/b305-reduced-close-needs-funds.md), and `ReducedCloseFundingTest` has the former expectation. The assertion on the second replace is as strict |
 | `CloseFundingTest.marginOfAHedgeIsWithheld...` | As strict: the withdrawal may be refused sooner, but the cash and its final reason are exact |
 | `SkewedHedgeTest` | As strict. The wait only precedes the case, which still requires first the bound and then the exact amount |
 | `OpeningReserveTest` | Stricter: exact amounts replace a lower bound. The order that the loose bound covered needs no reserve, and a new case has one that does |

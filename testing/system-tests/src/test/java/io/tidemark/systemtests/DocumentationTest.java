@@ -25,7 +25,7 @@ class DocumentationTest {
 
     static List<Path> listPages() throws IOException {
         List<Path> pages = new ArrayList<>();
-        for (String directory : List.of("", "docs", "journal")) {
+        for (String directory : List.of("", "docs", "journal", "journal/bugs")) {
             try (Stream<Path> files = Files.list(ROOT.resolve(directory))) {
                 files.filter(file -> file.toString().endsWith(".md")).forEach(pages::add);
             }

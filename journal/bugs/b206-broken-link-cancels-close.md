@@ -3,7 +3,7 @@
 **Found by** a model, while it looked for the mistake of [B205](b205-broken-link-cancels-top-up.md) elsewhere.
 
 **Symptom.** A mark raises the reserve of a hedge's resting close beyond the gateway's slice, within about 300 ms after the link between the leaders of that gateway
-and the shard has broken. The close is cancelled with `credit_unavailable` although the member has the funds. [Guarantees](../docs/guarantees.md) promises that one broken link cancels no order.
+and the shard has broken. The close is cancelled with `credit_unavailable` although the member has the funds. [Guarantees](../../docs/guarantees.md) promises that one broken link cancels no order.
 
 **Cause.** The reserve's claim timed out after about 100 ms, and the channel needs about 400 ms for another route.
 

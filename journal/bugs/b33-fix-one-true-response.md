@@ -1,7 +1,7 @@
 # B33: false and missing responses to FIX orders
 
 Found by a tester, a model, with the scripts `fix/poss_resend_gets_previous_day_status` and `fix/daily_restart_refuses_new_orders`, which pass now. The third
-case is from [FIX retention](fix-retention.md).
+case is from [FIX retention](../fix-retention.md).
 
 | How it showed | Cause | Fix |
 |---|---|---|

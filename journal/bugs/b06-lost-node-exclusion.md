@@ -8,7 +8,7 @@ without A, and overwrite the commits. Starting C before the survivors were ready
 **Cause.** The declaration ended the exclusion on two disks, while C's disk still held it as active.
 
 **Fix.** The declaration has no effect while the latest record of the two survivors excludes one of them, pending or active. The replica logs why, and waits for the third.
-So no exclusion ends without both of its holders. This is the first of the two safe rules in [log-recovery.md](log-recovery.md). The other, to trust an
+So no exclusion ends without both of its holders. This is the first of the two safe rules in [log-recovery.md](../log-recovery.md). The other, to trust an
 exclusion only on a replica that has kept running, would have stopped every group whose two remaining replicas restart together.
 
 **Model.** It lost two assumptions: that no survivor is restored to the lost disk's record, and that the lost node stays stopped until the survivors are ready.

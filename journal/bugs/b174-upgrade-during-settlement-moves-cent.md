@@ -4,7 +4,7 @@
 
 **Symptom.** Day 1 settled at -15.63 and +15.62, and day 2 paid the cent without a trade, so the audit failed.
 
-**Cause.** Fractions of a cent are [carried](lot-value-rounding.md) when a settlement begins, and 0.1.0 had begun this one.
+**Cause.** Fractions of a cent are [carried](../lot-value-rounding.md) when a settlement begins, and 0.1.0 had begun this one.
 
 **First fix, incomplete.** A shard also carried them to shard 0 in a new leader's first entry during a settlement. On several shards, shard 0 could settle before a fraction reached it,
 and a shard that had settled before the upgrade sent none.

@@ -18,7 +18,7 @@ The old host joined once its `nodes/` was deleted and it had the new secret.
 **What is left.** Nothing enforces the step. An operator who copies the new secret to the old host without deleting its `nodes/` gets the same failure.
 
 **Why there is no automatic fix, and no expected failure.** To the replicas, a restore that misses one is two disks of a group that lose committed entries at once, while the third keeps them.
-That is outside the [fault model](../docs/replication.md#fault-model), which allows one. The files are the same whether an operator meant it or two volumes were rolled back by mistake.
+That is outside the [fault model](../../docs/replication.md#fault-model), which allows one. The files are the same whether an operator meant it or two volumes were rolled back by mistake.
 In the second case the third disk has the only copy of acknowledged orders, and stopping is right. So no test could expect the two to go on, unless something records the operator's intent,
 and the new secret is that record. A `restore` command could write it, but would be a step too. A history id in every term would let two replicas refuse the third, but changes the log's
 format and the elections, and would hide that loss. Neither was tried. The stop is also not certain: with equal terms and indexes, the nodes may not notice that their logs differ.

@@ -1,6 +1,6 @@
 # B65: a slow leader stayed for minutes, and healing links postponed a gateway's loss
 
-**Found by** the developers, models, who recorded both as limits in [leader-order.md](leader-order.md) and [fault-tests.md](fault-tests.md).
+**Found by** the developers, models, who recorded both as limits in [leader-order.md](../leader-order.md) and [fault-tests.md](../fault-tests.md).
 
 ## The slow leader
 

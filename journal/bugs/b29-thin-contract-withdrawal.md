@@ -1,6 +1,6 @@
 # B29: a withdrawal was paid at a thin contract's false mark
 
-**Found by** a model that reviewed the changed tests ([fault tests](fault-tests.md)). `FairPricePropertyTest` had then been changed to repair such a mark.
+**Found by** a model that reviewed the changed tests ([fault tests](../fault-tests.md)). `FairPricePropertyTest` had then been changed to repair such a mark.
 
 **How it showed.** On seeds 6 and 23, a withdrawal left less than the requirement at the fair price.
 

@@ -13,6 +13,6 @@
 ## Two other leads of that tester, ruled out
 
 - **The audit counts `cancel_requested` as a false reject.** That is the definition. The order fitted, a single balance would have accepted it at once, and it was still waiting for credit
-  when its client cancelled. [Escrow](../docs/escrow.md#dividing-funds) says so. Exempting it would hide the misses of the shortest quotes.
+  when its client cancelled. [Escrow](../../docs/escrow.md#dividing-funds) says so. Exempting it would hide the misses of the shortest quotes.
 - **`Marks.readSnapshot` takes the lead average for the implied price at an upgrade.** The two are equal there. An anchor of 0.3.0 has no distance, so `computeImpliedPrice` gives the median
   of the anchor's price and twice the lead average. This is by reading only.

@@ -1,6 +1,6 @@
 # B325: a loss that the mark has reached can cancel an order at another gateway
 
-**Status:** fixed with [confirmed positions](confirmed-positions-at-the-shard.md); the rest describes 0.4.0. **Found by** a tester, a model, in the fix of [B321](b321-gradual-fall-cancels-close.md).
+**Status:** fixed with [confirmed positions](../confirmed-positions-at-the-shard.md); the rest describes 0.4.0. **Found by** a tester, a model, in the fix of [B321](b321-gradual-fall-cancels-close.md).
 
 **Symptom.** After a gradual fall, a close reserve counts a loss that the equity already has. The shortfall cancels a funded order at another gateway, which has more frozen.
 

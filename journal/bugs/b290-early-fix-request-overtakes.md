@@ -1,6 +1,6 @@
 # B290: a FIX request overtook the orders that its client had queued before a daily restart
 
-**Found by** a tester, a model, as a lead in the fix of [B97](b97-fix-busy-restart.md). A model reproduced it in the gateway's tests. **Partly fixed** as below, and then closed by [explicit resets](fix-explicit-resets.md).
+**Found by** a tester, a model, as a lead in the fix of [B97](b97-fix-busy-restart.md). A model reproduced it in the gateway's tests. **Partly fixed** as below, and then closed by [explicit resets](../fix-explicit-resets.md).
 
 **Symptom.** A client restarts its sequence, queues orders, and logs on with exactly the number that the gateway expects. A cancel that precedes its resend request got `unknown_order`, or a mass cancel
 was confirmed. The queued order was accepted afterwards, and rested.

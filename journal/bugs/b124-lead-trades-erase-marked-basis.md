@@ -7,7 +7,7 @@
 **Cause.** An anchor discards the month's own trades, and lead trades imply prices in the ratio of the settlement prices.
 
 **Fix.** An operator's mark counts like the contract's own trades at that price. It records what the lead's mark implied at that time, and then follows the lead's move, but only toward the
-lead, so that no move counts twice. Using the ratio of the anchors is wrong when only one month was marked ([marks](marks.md)).
+lead, so that no move counts twice. Using the ratio of the anchors is wrong when only one month was marked ([marks](../marks.md)).
 
 An operator who marks two months in turn, or an engine that has missed the lead's latest trades, would leave a false distance for the day. So the contract's engine measures the mark again at each earlier
 trade or operator's mark that it hears of, until a later trade affects the contract. Such a revision moves no mark and confirms no gain.

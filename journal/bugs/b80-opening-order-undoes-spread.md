@@ -21,7 +21,7 @@ For each product, `u` is the least margin of a unit of delta among the account's
 |---|---|---|
 | Scan | `-2 * u` for each unit of offset, plus twice the skew that opposes the delta | An offsetting lot lowers the scan, and has frozen its margin |
 | Calendar charge | The charge of each unit of offset | No other lot raises the smaller side |
-| Credit at `u`, with fractional counts | The [chain's loss](funded-closes.md#a-rigorous-bound) for each unit, over the spreads that the account can form | Only units below the delta that the other legs can use count: above it, no count changes |
+| Credit at `u`, with fractional counts | The [chain's loss](../funded-closes.md#a-rigorous-bound) for each unit, over the spreads that the account can form | Only units below the delta that the other legs can use count: above it, no count changes |
 | Whole counts, skew and cents of the credit | One slack for the hedge | Only if a count can fall. That takes a lot that reduces a delta, whose saving is subtracted, or one that displaces a later spread |
 
 If no count can fall, a credit falls only as new lots lower the product's mean margin. In any case no more is lost than the credit that the closes can leave.

@@ -9,7 +9,7 @@ that denial even after a search had found a smaller need.
 
 **Fix.**
 
-- If a chain multiplies a loss beyond 8 times the largest margin of a spread, the bounds use a uniform margin of 0. The [existing proof](funded-closes.md#a-rigorous-bound) holds for any
+- If a chain multiplies a loss beyond 8 times the largest margin of a spread, the bounds use a uniform margin of 0. The [existing proof](../funded-closes.md#a-rigorous-bound) holds for any
   uniform margin. A lot's bound is then its margin plus its calendar charge, and the slack is the scan of the account's linked products. A cap on the chain alone would be unsafe, because the
   loss is real for a portfolio with matching lots.
 - An estimate is capped at the gross margin less the requirement, and takes only idle funds. Otherwise the account is searched. The rate limit is gone.

@@ -1,6 +1,6 @@
 # B205: one broken link cancelled an order whose fill needed more margin
 
-**Found by** a model that compared the pages of the manual: [guarantees](../docs/guarantees.md) promises that one broken link cancels no order.
+**Found by** a model that compared the pages of the manual: [guarantees](../../docs/guarantees.md) promises that one broken link cancels no order.
 
 **Symptom.** The link between the leaders of an engine and a shard breaks. An order then trades at a price or a margin rate that needs more than its freeze
 and the engine's slice, and is cancelled with `credit_unavailable`. That hit incoming orders and, after a higher margin rate, resting ones.
