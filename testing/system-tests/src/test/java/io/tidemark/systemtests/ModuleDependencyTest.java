@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -11,6 +12,8 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tidemark.client.MemberClient;
+import io.tidemark.client.desk.MemberQueries;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
@@ -71,6 +74,17 @@ class ModuleDependencyTest {
                 .dependOnClassesThat(resideInAPackage("io.tidemark..")
                         .and(not(resideInAnyPackage(toPackages(module + " " + allowedModules)))))
                 .check(CLASSES);
+    }
+
+    @Test
+    void packagesHaveNoCycles() {
+        slices().matching("io.tidemark.(**)")
+                .should()
+                .beFreeOfCycles()
+                // The only cycle is between client and client.desk. Both classes are in the published API.
+                .ignoreDependency(MemberClient.class, MemberQueries.class)
+                .check(CLASSES.that(
+                        not(resideInAPackage("io.tidemark.frozen..")).or(IMPORTERS)));
     }
 
     @Test
