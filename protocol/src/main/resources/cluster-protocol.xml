@@ -150,7 +150,7 @@
     <field name="engine" id="4" type="int32"/>
   </sbe:message>
 
-  <!-- Gateway to every shard: it funds closes by this many spreads. From shard 0, it holds for the lost gateways, which
+  <!-- Gateway to every shard: it funds closes by the spreads and calendar charges of this hedge version. From shard 0, it holds for the lost gateways, which
        take no order until they have them. -->
   <sbe:message name="SpreadCount" id="323" sinceVersion="4">
     <field name="spreadCount" id="1" type="int32"/>

@@ -527,6 +527,65 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /spreads:
+    get:
+      operationId: listSpreads
+      summary: The spreads by priority
+      tags: [member]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/SpreadPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    put:
+      operationId: setSpread
+      summary: Change the credit rate of the spread with these legs
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/SpreadRow' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /spread-removals:
+    post:
+      operationId: removeSpread
+      summary: Remove the spread with these legs
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/SpreadLegs' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /products/{product}/calendar-charge:
+    put:
+      operationId: setCalendarCharge
+      summary: Set a product's calendar charge
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/CalendarCharge' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /price-limits:
     post:
       operationId: setPriceLimits
@@ -1297,16 +1356,50 @@ components:
               weight: { type: integer, format: int64 }
         spreads:
           type: [array, 'null']
-          items:
-            type: object
-            additionalProperties: false
-            required: [product_a, ratio_a, product_b, ratio_b, credit_rate]
-            properties:
-              product_a: { $ref: '#/components/schemas/Name' }
-              ratio_a: { type: integer, format: int64 }
-              product_b: { $ref: '#/components/schemas/Name' }
-              ratio_b: { type: integer, format: int64 }
-              credit_rate: { $ref: '#/components/schemas/Decimal' }
+          items: { $ref: '#/components/schemas/SpreadRow' }
+    SpreadLegs:
+      type: object
+      additionalProperties: false
+      required: [product_a, ratio_a, product_b, ratio_b]
+      properties:
+        product_a: { $ref: '#/components/schemas/Name' }
+        ratio_a: { type: integer, format: int64 }
+        product_b: { $ref: '#/components/schemas/Name' }
+        ratio_b: { type: integer, format: int64 }
+    SpreadRow:
+      type: object
+      additionalProperties: false
+      required: [product_a, ratio_a, product_b, ratio_b, credit_rate]
+      properties:
+        product_a: { $ref: '#/components/schemas/Name' }
+        ratio_a: { type: integer, format: int64 }
+        product_b: { $ref: '#/components/schemas/Name' }
+        ratio_b: { type: integer, format: int64 }
+        credit_rate: { $ref: '#/components/schemas/Decimal' }
+    Spread:
+      type: object
+      additionalProperties: false
+      required: [priority, product_a, ratio_a, product_b, ratio_b, credit_rate]
+      properties:
+        priority: { type: integer, format: int64 }
+        product_a: { $ref: '#/components/schemas/Name' }
+        ratio_a: { type: integer, format: int64 }
+        product_b: { $ref: '#/components/schemas/Name' }
+        ratio_b: { type: integer, format: int64 }
+        credit_rate: { $ref: '#/components/schemas/Decimal' }
+    SpreadPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/Spread' } }
+        next_cursor: { type: [string, 'null'] }
+    CalendarCharge:
+      type: object
+      additionalProperties: false
+      required: [calendar_charge]
+      properties:
+        calendar_charge: { $ref: '#/components/schemas/Decimal' }
     PriceLimits:
       type: object
       additionalProperties: false

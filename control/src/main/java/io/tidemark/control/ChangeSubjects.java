@@ -25,7 +25,7 @@ public final class ChangeSubjects {
     /** The validity of a margin rate depends on the daily prices. */
     private static final String MARGIN_TERMS = "margin terms";
 
-    /** A listing assigns the next index. */
+    /** A listing assigns the next index, and a change of a spread the next hedge version. */
     private static final String CONTRACTS = "contracts";
 
     /** A settlement replaces the price limits of all contracts. */
@@ -45,6 +45,7 @@ public final class ChangeSubjects {
     private final Set<String> readSubjects = new HashSet<>();
     private boolean isHalt;
     private boolean setsMarginTerms;
+    private boolean canLowerHedgeCredit;
 
     /** {@code referenceData} has all contracts that {@code plan} names and does not add. */
     public ChangeSubjects(ChangePlan plan, ReferenceData referenceData) {
@@ -92,8 +93,14 @@ public final class ChangeSubjects {
         return setsMarginTerms;
     }
 
+    /** Returns whether the change sets or removes a spread, or sets a calendar charge. */
+    public boolean canLowerHedgeCredit() {
+        return canLowerHedgeCredit;
+    }
+
     private void addSubjects(ReferenceUpdate update, ReferenceData referenceData) {
         setsMarginTerms |= update.setsMarginTerms();
+        canLowerHedgeCredit |= update instanceof ReferenceUpdate.HedgeUpdate;
         isHalt = update instanceof ReferenceUpdate.SetMarketHalt || update instanceof ReferenceUpdate.SetProductHalt;
         if (update instanceof ReferenceUpdate.SetMarginRate) {
             readSubjects.add(MARGIN_TERMS);
@@ -135,7 +142,7 @@ public final class ChangeSubjects {
             return List.of("halt of the market");
         } else if (update instanceof ReferenceUpdate.SetProductHalt halt) {
             return List.of(HALT + halt.product());
-        } else if (update.isListing()) {
+        } else if (update.isListing() || update instanceof ReferenceUpdate.HedgeUpdate) {
             return List.of(CONTRACTS);
         } else if (update instanceof ReferenceUpdate.SetDailyPrices) {
             return List.of(CONTRACTS, DAILY_PRICES, MARGIN_TERMS);

@@ -65,6 +65,8 @@ public final class CommandDescriptions {
                                     + Prices.format(row.upperLimit()));
         } else if (command instanceof Command.AddListings listings) {
             return describeListings(listings);
+        } else if (command instanceof Command.HedgeCommand change) {
+            return HedgeUpdates.describeCommand(change);
         } else if (command instanceof Command.AddMember addition) {
             return "Add member " + formatName(addition.member());
         } else if (command instanceof Command.SetMemberToken token) {
@@ -139,7 +141,7 @@ public final class CommandDescriptions {
                 + describeUnlisted(accounts.size() - MAX_LISTED_ACCOUNTS);
     }
 
-    private static String formatName(String name) {
+    static String formatName(String name) {
         return Bounds.isIdentifier(name) ? name : Decimals.quote(name);
     }
 }

@@ -78,6 +78,8 @@ public final class CommandPlanner {
             return planUpdates(ListingUpdates.createPriceLimits(limits, settings.getReferenceData()));
         } else if (command instanceof Command.AddListings listings) {
             return planUpdates(ListingUpdates.createListings(listings, settings.getReferenceData()));
+        } else if (command instanceof Command.HedgeCommand change) {
+            return planUpdates(List.of(HedgeUpdates.createUpdate(change, settings.getReferenceData())));
         } else if (command instanceof Command.AddMember addition) {
             byte[] token = encodeToken(settings.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
@@ -176,12 +178,13 @@ public final class CommandPlanner {
                         ExchangeSettings.encodeReferenceChanges(splitRows(updates)).stream(),
                         Stream.of(trailingMessages))
                 .toList();
-        boolean addsIndexes = updates.stream()
+        boolean isOrdered = updates.stream()
                 .anyMatch(update -> update instanceof ReferenceUpdate.AddMember
                         || update instanceof ReferenceUpdate.AddAccount
-                        || update.isListing());
+                        || update.isListing()
+                        || update instanceof ReferenceUpdate.HedgeUpdate);
         return new ChangePlan(
-                addsIndexes ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());
+                isOrdered ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());
     }
 
     private List<BitSet> listOrderedStages() {

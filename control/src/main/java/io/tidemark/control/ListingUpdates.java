@@ -45,9 +45,8 @@ final class ListingUpdates {
             contract.checkMarginFloor();
             updates.add(new ReferenceUpdate.AddContract(contract));
         }
-        Set<List<Integer>> spreadLegs = current.getSpreads().stream()
-                .map(ListingUpdates::listLegs)
-                .collect(Collectors.toCollection(HashSet::new));
+        Set<List<Integer>> spreadLegs =
+                current.getSpreads().stream().map(Spread::listLegs).collect(Collectors.toCollection(HashSet::new));
         for (Command.NewSpread row : command.spreads()) {
             String label = "spread of " + Decimals.quote(row.productA()) + " and " + Decimals.quote(row.productB());
             Spread spread = checkRow(
@@ -56,7 +55,7 @@ final class ListingUpdates {
                             row,
                             withProducts.requireProduct(row.productA()),
                             withProducts.requireProduct(row.productB())));
-            if (!spreadLegs.add(listLegs(spread))) {
+            if (!spreadLegs.add(spread.listLegs())) {
                 throw new InvalidInputException(label + ": a row with these ratios exists");
             }
             updates.add(new ReferenceUpdate.AddSpread(spread));
@@ -89,12 +88,6 @@ final class ListingUpdates {
         ReferenceData updated = current.applyAll(updates);
         contracts.stream().mapToObj(updated::getContract).forEach(Contract::checkMarginFloor);
         return updates;
-    }
-
-    private static List<Integer> listLegs(Spread spread) {
-        return spread.productA() < spread.productB()
-                ? List.of(spread.productA(), spread.ratioA(), spread.productB(), spread.ratioB())
-                : List.of(spread.productB(), spread.ratioB(), spread.productA(), spread.ratioA());
     }
 
     /** Starts the message of an error with {@code label}. */

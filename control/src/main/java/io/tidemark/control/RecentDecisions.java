@@ -196,6 +196,8 @@ public final class RecentDecisions {
             return limits.limits().stream()
                     .map(row -> "price limits of " + row.contract())
                     .toList();
+        } else if (command instanceof Command.HedgeCommand change) {
+            return List.of(HedgeUpdates.describeSetting(change));
         } else if (command instanceof Command.SetMemberToken token) {
             return List.of("token of member " + token.member());
         } else if (command instanceof Command.SetCloseExemption exemption) {

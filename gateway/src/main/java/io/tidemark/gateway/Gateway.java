@@ -815,7 +815,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         oversizedOrders.onUpdates(updates, getReferenceData());
         accounts.applySettings();
         reserveChanges.applyTerms(getReferenceData());
-        if (getReferenceData().getSpreads().size() > previous.getSpreads().size()) {
+        if (getReferenceData().getHedgeVersion() > previous.getHedgeVersion()) {
             ExchangeSettings.announceSpreadCount(getReferenceData(), layout, writer);
         }
         // Precedes the claims of the review, which may need the margin that the shards withhold until then.
@@ -839,7 +839,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
     }
 
     private static boolean changesMargin(ReferenceUpdate update) {
-        return update instanceof ReferenceUpdate.AddSpread || update.setsMarginTerms();
+        return update instanceof ReferenceUpdate.AddSpread
+                || update instanceof ReferenceUpdate.HedgeUpdate
+                || update.setsMarginTerms();
     }
 
     /** No request that was sent with the old token may pass later, since the change may be reported as complete. */

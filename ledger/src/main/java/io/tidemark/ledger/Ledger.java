@@ -713,6 +713,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
+    public Page<ExchangeInfo.SpreadInfo> listSpreads(LedgerRequest.ListSpreads query) {
+        return reports.listSpreads(query);
+    }
+
+    @Override
     public long getLogTimeNs() {
         return shard.getNowNs();
     }

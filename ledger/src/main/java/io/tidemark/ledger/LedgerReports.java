@@ -24,6 +24,7 @@ import io.tidemark.reference.model.Account;
 import io.tidemark.reference.model.Contract;
 import io.tidemark.reference.model.LimitScope;
 import io.tidemark.reference.model.Product;
+import io.tidemark.reference.model.Spread;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -128,6 +129,22 @@ final class LedgerReports {
                             data.getProduct(product).markVolume());
                 })
                 .toList();
+    }
+
+    Page<ExchangeInfo.SpreadInfo> listSpreads(LedgerRequest.ListSpreads query) {
+        ReferenceData data = shard.getReferenceData();
+        IntStream indexes = IntStream.range(
+                Math.max(0, query.start().index()), data.getSpreads().size());
+        return createPage(indexes, Page.MAX_ROW_COUNT, index -> {
+            Spread spread = data.getSpreads().get(index);
+            return new ExchangeInfo.SpreadInfo(
+                    index + 1,
+                    data.getProduct(spread.productA()).name(),
+                    spread.ratioA(),
+                    data.getProduct(spread.productB()).name(),
+                    spread.ratioB(),
+                    spread.creditRate());
+        });
     }
 
     List<ExchangeInfo.KillSwitchInfo> listKillSwitches() {

@@ -20,6 +20,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
 /**
@@ -43,6 +44,7 @@ public final class ReferenceData {
     final AccountTable accounts;
     public final PortfolioTerms portfolioTerms;
     final TradingStatus tradingStatus;
+    final HedgeHistory hedgeHistory;
     private final List<Product> products;
     private final List<Contract> contracts;
     private final List<Member> members;
@@ -70,6 +72,7 @@ public final class ReferenceData {
         marginTerms = contracts.stream().map(this::createMarginTerms).toArray(MarginTerms[]::new);
         portfolioTerms = new PortfolioTerms(products, contracts, spreads);
         tradingStatus = builder.tradingStatus.copy();
+        hedgeHistory = builder.hedgeHistory.copy();
         refusals = tradingStatus.listRefusals(contracts);
         ownerEngines = new int[products.size()];
         for (int contract = contracts.size() - 1; contract >= 0; contract--) {
@@ -300,10 +303,25 @@ public final class ReferenceData {
         return spreads;
     }
 
-    /** Returns this data with only its first {@code count} spreads. */
-    public ReferenceData withSpreadCount(int count) {
+    /** Returns a number that rises with each added, changed or removed spread, and with each new calendar charge. */
+    public int getHedgeVersion() {
+        return hedgeHistory.getVersion(spreads);
+    }
+
+    /** Returns the {@link #getHedgeVersion} after each change other than an addition. Only those can lower a hedge credit. */
+    public IntStream listHedgeChangeVersions() {
+        return hedgeHistory.listChangeVersions();
+    }
+
+    /** Returns the last of {@link #listHedgeChangeVersions}, or 0. */
+    public int getLastHedgeChangeVersion() {
+        return hedgeHistory.getLastChangeVersion();
+    }
+
+    /** Returns this data with the spreads and calendar charges of an earlier {@link #getHedgeVersion}. */
+    public ReferenceData withHedgeVersion(int version) {
         ReferenceDataBuilder builder = toBuilder();
-        builder.spreads.subList(count, spreads.size()).clear();
+        builder.hedgeHistory.revertTo(version, builder.spreads, builder.products);
         return builder.build();
     }
 

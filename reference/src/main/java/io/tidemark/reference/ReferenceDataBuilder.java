@@ -33,6 +33,7 @@ public final class ReferenceDataBuilder {
     final List<Spread> spreads = new ArrayList<>();
     final Map<Long, LimitOverride> limitOverrides = new LinkedHashMap<>();
     final TradingStatus tradingStatus;
+    final HedgeHistory hedgeHistory;
     AccountTable accounts;
     int gatewayCount;
     int engineCount;
@@ -46,6 +47,7 @@ public final class ReferenceDataBuilder {
         memberNames = new NameTable("member", Bounds.MAX_MEMBER_COUNT);
         accounts = new AccountTable();
         tradingStatus = new TradingStatus();
+        hedgeHistory = new HedgeHistory();
     }
 
     ReferenceDataBuilder(ReferenceData source) {
@@ -55,6 +57,7 @@ public final class ReferenceDataBuilder {
         accounts = source.accounts;
         accountsShared = true;
         tradingStatus = source.tradingStatus.copy();
+        hedgeHistory = source.hedgeHistory.copy();
         products.addAll(source.getProducts());
         contracts.addAll(source.getContracts());
         members.addAll(source.getMembers());

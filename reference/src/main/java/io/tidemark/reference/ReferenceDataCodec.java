@@ -21,13 +21,18 @@ public final class ReferenceDataCodec {
 
     private static final int MARK_TERMS_VERSION = 2;
 
+    /** Has the mark terms too. Only a snapshot can have it. */
+    private static final int HISTORY_VERSION = 3;
+
     private ReferenceDataCodec() {}
 
     /** A snapshot passes {@code opening}, which {@link #read} needs too. It omits those accounts, and has the trading status. */
     public static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output)
             throws IOException {
-        boolean hasMarkTerms = !data.getProducts().stream().allMatch(Product::hasDefaultMarkTerms);
-        output.writeByte(hasMarkTerms ? MARK_TERMS_VERSION : VERSION);
+        boolean hasHistory = opening != null && !data.hedgeHistory.isEmpty();
+        boolean hasMarkTerms = hasHistory || !data.getProducts().stream().allMatch(Product::hasDefaultMarkTerms);
+        int versionWithoutHistory = hasMarkTerms ? MARK_TERMS_VERSION : VERSION;
+        output.writeByte(hasHistory ? HISTORY_VERSION : versionWithoutHistory);
         output.writeInt(data.getProductCount());
         for (Product product : data.getProducts()) {
             writeProduct(product, hasMarkTerms, output);
@@ -61,15 +66,18 @@ public final class ReferenceDataCodec {
         if (opening != null) {
             data.tradingStatus.writeTo(output);
         }
+        if (hasHistory) {
+            data.hedgeHistory.writeTo(output);
+        }
     }
 
     public static ReferenceData read(@Nullable ReferenceData opening, DataInput input) throws IOException {
         int version = input.readUnsignedByte();
-        if (version != VERSION && version != MARK_TERMS_VERSION) {
+        if (version < VERSION || version > HISTORY_VERSION) {
             throw new IOException("reference data has the unknown version " + version);
         }
         ReferenceDataBuilder builder = new ReferenceDataBuilder();
-        Snapshots.readEach(input, () -> builder.addProduct(readProduct(version == MARK_TERMS_VERSION, input)));
+        Snapshots.readEach(input, () -> builder.addProduct(readProduct(version >= MARK_TERMS_VERSION, input)));
         Snapshots.readEach(input, () -> builder.addContract(readContract(input)));
         Snapshots.readEach(input, () -> builder.addMember(new Member(input.readUTF(), input.readLong())));
         builder.gatewayCount = ArrayCodec.readLength(input, Bounds.MAX_GATEWAY_COUNT);
@@ -85,6 +93,9 @@ public final class ReferenceDataCodec {
         Snapshots.readEach(input, () -> builder.addSpread(readSpread(input)));
         if (opening != null) {
             builder.tradingStatus.restoreFrom(input);
+        }
+        if (version == HISTORY_VERSION) {
+            builder.hedgeHistory.restoreFrom(input);
         }
         return builder.build();
     }

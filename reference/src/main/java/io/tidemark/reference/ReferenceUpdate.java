@@ -55,6 +55,32 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** A change of a spread or a calendar charge, which can lower a hedge credit. */
+    sealed interface HedgeUpdate extends ReferenceUpdate {}
+
+    /** Replaces the spread whose priority is {@code index}. */
+    record SetSpread(int index, Spread spread) implements HedgeUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.hedgeHistory.setSpread(builder.spreads, index, spread);
+        }
+    }
+
+    record RemoveSpread(int index) implements HedgeUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.hedgeHistory.removeSpread(builder.spreads, index);
+        }
+    }
+
+    record SetCalendarCharge(String product, long cents) implements HedgeUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.hedgeHistory.setCalendarCharge(
+                    builder.spreads, builder.products, builder.productNames.requireIndex(product), cents);
+        }
+    }
+
     /** Returns whether the update adds a product, a contract or a spread. */
     default boolean isListing() {
         return this instanceof AddProduct || this instanceof AddContract || this instanceof AddSpread;

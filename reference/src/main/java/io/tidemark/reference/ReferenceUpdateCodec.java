@@ -49,6 +49,9 @@ final class ReferenceUpdateCodec {
     private static final int ADD_PRODUCT_WITH_MARK_TERMS = 30;
     private static final int SET_LEAD = 31;
     private static final int SET_MARK_VOLUME = 32;
+    private static final int SET_SPREAD = 40;
+    private static final int REMOVE_SPREAD = 41;
+    private static final int SET_CALENDAR_CHARGE = 42;
 
     private ReferenceUpdateCodec() {}
 
@@ -118,6 +121,17 @@ final class ReferenceUpdateCodec {
         } else if (source instanceof AddSpread update) {
             output.writeByte(ADD_SPREAD);
             ReferenceDataCodec.writeSpread(update.spread(), output);
+        } else if (source instanceof ReferenceUpdate.SetSpread update) {
+            output.writeByte(SET_SPREAD);
+            output.writeInt(update.index());
+            ReferenceDataCodec.writeSpread(update.spread(), output);
+        } else if (source instanceof ReferenceUpdate.RemoveSpread update) {
+            output.writeByte(REMOVE_SPREAD);
+            output.writeInt(update.index());
+        } else if (source instanceof ReferenceUpdate.SetCalendarCharge update) {
+            output.writeByte(SET_CALENDAR_CHARGE);
+            output.writeUTF(update.product());
+            output.writeLong(update.cents());
         } else {
             output.writeByte(SET_DAILY_PRICES);
             writePrices(((SetDailyPrices) source).prices(), output);
@@ -148,6 +162,9 @@ final class ReferenceUpdateCodec {
             case SET_LEAD -> new SetLead(input.readUTF());
             case ADD_CONTRACT -> new AddContract(ReferenceDataCodec.readContract(input));
             case ADD_SPREAD -> new AddSpread(ReferenceDataCodec.readSpread(input));
+            case SET_SPREAD -> new ReferenceUpdate.SetSpread(input.readInt(), ReferenceDataCodec.readSpread(input));
+            case REMOVE_SPREAD -> new ReferenceUpdate.RemoveSpread(input.readInt());
+            case SET_CALENDAR_CHARGE -> new ReferenceUpdate.SetCalendarCharge(input.readUTF(), input.readLong());
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };

@@ -1,6 +1,7 @@
 package io.tidemark.cli.desk;
 
 import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.Arguments;
 import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
@@ -16,12 +17,11 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.JsonNode;
 
-/** The commands that list products, contracts and spreads. */
+/** The commands that list products and contracts. */
 final class AddListingCommands {
     private AddListingCommands() {}
 
@@ -189,39 +189,6 @@ final class AddListingCommands {
                 throw new InvalidInputException("one of " + option + " and --like is required");
             }
             return defaults.get(option.substring(2).replace('-', '_')).asString();
-        }
-    }
-
-    @Command(name = "add-spread", description = "Add an inter-product credit, with the lowest priority.")
-    static final class AddSpread extends ChangeCommand {
-        @Parameters(index = "0", paramLabel = "PRODUCT_A", description = "The first leg.")
-        String productA;
-
-        @Parameters(
-                index = "1",
-                paramLabel = "RATIO_A",
-                showDefaultValue = Visibility.NEVER,
-                description = "Its weighted lots in one spread.")
-        int ratioA;
-
-        @Parameters(index = "2", paramLabel = "PRODUCT_B", description = "The second leg.")
-        String productB;
-
-        @Parameters(
-                index = "3",
-                paramLabel = "RATIO_B",
-                showDefaultValue = Visibility.NEVER,
-                description = "Its weighted lots in one spread.")
-        int ratioB;
-
-        @Parameters(index = "4", paramLabel = "RATE", description = "The credit, as a fraction such as 0.7.")
-        String creditRate;
-
-        @Override
-        public void runCommand(ApiClient client) throws IOException {
-            var row = new NewSpread(
-                    productA, ratioA, productB, ratioB, Arguments.parseDecimal("RATE", creditRate, Bounds.RATE_SCALE));
-            sendChange(client, "POST", "/listings", new ListingRoutes.ListingsBody(null, null, List.of(row)));
         }
     }
 }

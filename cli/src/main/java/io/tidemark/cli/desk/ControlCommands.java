@@ -3,6 +3,7 @@ package io.tidemark.cli.desk;
 import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
 import io.tidemark.cli.desk.api.ApiClient;
+import io.tidemark.cli.desk.api.Arguments;
 import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Prices;

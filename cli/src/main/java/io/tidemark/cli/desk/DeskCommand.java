@@ -1,5 +1,6 @@
 package io.tidemark.cli.desk;
 
+import io.tidemark.cli.desk.correction.SpreadCommands;
 import picocli.CommandLine.Command;
 
 /** The parent of the risk desk's commands. */
@@ -28,7 +29,10 @@ import picocli.CommandLine.Command;
             AccountCommands.AddAccounts.class,
             AddListingCommands.AddProduct.class,
             AddListingCommands.AddContract.class,
-            AddListingCommands.AddSpread.class,
+            SpreadCommands.AddSpread.class,
+            SpreadCommands.SetSpread.class,
+            SpreadCommands.RemoveSpread.class,
+            SpreadCommands.SetCalendarCharge.class,
             AddListingCommands.AddListings.class,
             SettlementCommands.Settle.class,
             SettlementCommands.ReleaseGains.class,
@@ -46,6 +50,7 @@ import picocli.CommandLine.Command;
             ReportCommands.ListProducts.class,
             ReportCommands.ListContracts.class,
             MarkCommands.ListLeads.class,
+            SpreadCommands.ListSpreads.class,
             ReportCommands.ListChanges.class,
             ReportCommands.PrintConsoleUrl.class
         })

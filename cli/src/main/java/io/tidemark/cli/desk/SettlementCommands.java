@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidemark.cli.desk.api.ApiClient;
 import io.tidemark.cli.desk.api.ApiCommand;
+import io.tidemark.cli.desk.api.Arguments;
 import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.cli.io.OutputFiles;
 import io.tidemark.cli.io.Table;

@@ -2,6 +2,7 @@ package io.tidemark.cli.desk;
 
 import io.tidemark.cli.desk.api.ApiClient;
 import io.tidemark.cli.desk.api.ApiCommand;
+import io.tidemark.cli.desk.api.Arguments;
 import io.tidemark.cli.desk.api.Repetitions;
 import io.tidemark.protocol.Money;
 import io.tidemark.server.api.ChangeRoutes;

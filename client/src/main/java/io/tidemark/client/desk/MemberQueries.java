@@ -145,4 +145,10 @@ public sealed class MemberQueries permits RiskDesk {
                 ? IntStream.range(0, calls.getLayout().gatewayCount())
                 : location.gateways().stream().mapToInt(Integer::intValue);
     }
+
+    /** Lists the spreads by priority. */
+    public List<ExchangeInfo.SpreadInfo> listSpreads() throws IOException {
+        IntStream authority = IntStream.of(calls.getLayout().getShardGroup(LedgerRequest.AUTHORITY_SHARD));
+        return calls.readPages(authority, LedgerRequest.ListSpreads::new).toList();
+    }
 }

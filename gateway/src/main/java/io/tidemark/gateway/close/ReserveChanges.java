@@ -71,7 +71,7 @@ public final class ReserveChanges {
         ReferenceData previous = margins.getTerms();
         CreditRanges previousRanges = margins.getCreditRanges();
         margins.applyTerms(terms);
-        boolean hasNewSpread = terms.getSpreads().size() > previous.getSpreads().size();
+        boolean hasNewSpread = terms.getHedgeVersion() > previous.getHedgeVersion();
         boolean hasExpiry = IntStream.range(0, previous.getContractCount())
                 .anyMatch(contract -> terms.isExpired(contract) && !previous.isExpired(contract));
         if (!hasNewSpread && !hasExpiry) {

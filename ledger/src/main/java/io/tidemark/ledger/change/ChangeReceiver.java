@@ -164,7 +164,7 @@ public final class ChangeReceiver {
     }
 
     private void onReferenceUpdate(ReferenceUpdate update) {
-        if (update.setsMarginTerms()) {
+        if (update.setsMarginTerms() || update instanceof ReferenceUpdate.HedgeUpdate) {
             corrector.onMarginRateChange();
         } else if (update instanceof ReferenceUpdate.SetPriceLimits) {
             monitor.onBoundsChange();
@@ -184,7 +184,7 @@ public final class ChangeReceiver {
                 return false;
             }
         }
-        if (settlement.getTradingDay() < change.tradingDay()) {
+        if (settlement.getTradingDay() < change.tradingDay() || hasOutdatedHedgeCredit()) {
             return false;
         }
         long exceededCount = change.resources().stream()
@@ -192,6 +192,12 @@ public final class ChangeReceiver {
                 .count();
         sendAck(change.changeNumber(), (int) exceededCount, /* isComplete= */ true);
         return true;
+    }
+
+    /** A gateway shrinks its reserves with a lower credit, so every member's figures must have that credit first. */
+    private boolean hasOutdatedHedgeCredit() {
+        int version = shard.getReferenceData().getLastHedgeChangeVersion();
+        return version > 0 && members.listMembers().stream().anyMatch(member -> member.valuation.spreadCount < version);
     }
 
     private void sendAck(long changeNumber, int exceededLimitCount, boolean isComplete) {

@@ -64,7 +64,7 @@ final class Rollout {
                 && startedStageCount == plan.stages().size() - 1;
         return plan.kind() == ChangePlan.Kind.SETTING
                 || plan.kind() == ChangePlan.Kind.MARK
-                || (opensNextDay ? incompleteGroups : unappliedGroups).isEmpty();
+                || (opensNextDay || subjects.canLowerHedgeCredit() ? incompleteGroups : unappliedGroups).isEmpty();
     }
 
     private void startStage(Shard shard) {

@@ -85,7 +85,7 @@ public final class GatewayTerms {
 
     /** Returns false if every gateway has the spreads of {@code current}, and no higher margins. It takes constant time. */
     public boolean mayDiffer(ReferenceData current) {
-        return !reductions.isEmpty() || minSpreadCount < current.getSpreads().size();
+        return !reductions.isEmpty() || minSpreadCount < current.getHedgeVersion();
     }
 
     /** Records the values of {@code previous} that change {@code changeNumber} has lowered in {@code current}. */

@@ -20,7 +20,10 @@ import java.util.Set;
 /** One version of all marks, margin rates and spreads. A listing only extends it, so figures computed from it are consistent. */
 public final class Valuation {
     public final long version;
-    final int spreadCount;
+
+    /** The {@link ReferenceData#getHedgeVersion}. */
+    public final int spreadCount;
+
     private long[] marks;
     private long[] marginRates;
     private long[] minMargins;
@@ -31,7 +34,7 @@ public final class Valuation {
 
     public Valuation(long version, ReferenceData referenceData, long[] marks) {
         this.version = version;
-        spreadCount = referenceData.getSpreads().size();
+        spreadCount = referenceData.getHedgeVersion();
         setTerms(referenceData, marks.clone());
     }
 
@@ -143,6 +146,6 @@ public final class Valuation {
             }
         }
         ReferenceData restored = olderTerms.isEmpty() ? current : current.applyAll(olderTerms);
-        return spreadCount == current.getSpreads().size() ? restored : restored.withSpreadCount(spreadCount);
+        return spreadCount == current.getHedgeVersion() ? restored : restored.withHedgeVersion(spreadCount);
     }
 }

@@ -37,8 +37,7 @@ public final class TermsCredits {
         this.shard = shard;
         this.members = members;
         gatewayTerms = new GatewayTerms(
-                shard.layout.gatewayCount(),
-                shard.getReferenceData().getSpreads().size());
+                shard.layout.gatewayCount(), shard.getReferenceData().getHedgeVersion());
     }
 
     /** Release 0.4.0 has blocked margin for unacknowledged fills too. */
@@ -145,10 +144,26 @@ public final class TermsCredits {
         }
     }
 
+    /** The gateway can have any hedge version from the announced one on, and a later one can have less credit. */
     private long computeTermsCredit(LedgerMember member, int account) {
         ReferenceData referenceData = shard.getReferenceData();
-        Valuation gatewayValuation = member.valuation.applyGatewayTerms(
-                referenceData, gatewayTerms.getTerms(referenceData.getAccountGateway(account)));
+        GatewayTerms.Terms terms = gatewayTerms.getTerms(referenceData.getAccountGateway(account));
+        long cents = computeTermsCredit(member, account, terms);
+        if (terms.spreadCount() >= referenceData.getLastHedgeChangeVersion()) {
+            return cents;
+        }
+        return referenceData
+                .listHedgeChangeVersions()
+                .filter(version -> version > terms.spreadCount())
+                .mapToLong(version -> computeTermsCredit(
+                        member,
+                        account,
+                        new GatewayTerms.Terms(version, terms.marginRatesByProduct(), terms.minMarginsByContract())))
+                .reduce(cents, Math::max);
+    }
+
+    private long computeTermsCredit(LedgerMember member, int account, GatewayTerms.Terms terms) {
+        Valuation gatewayValuation = member.valuation.applyGatewayTerms(shard.getReferenceData(), terms);
         if (gatewayValuation == member.valuation) {
             return 0;
         }

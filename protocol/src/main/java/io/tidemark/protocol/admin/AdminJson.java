@@ -125,10 +125,16 @@ public final class AdminJson {
                     write(new LedgerRequest.Submit("key", new Command.SetKillSwitch(Scope.MEMBER, "id", false))),
                     AdminRequest.class);
             write(new Change(0, "actor", "key", "description", Change.Status.COMPLETED, ""));
-            for (Class<?> command : Command.class.getPermittedSubclasses()) {
-                MAPPER.readerFor(command);
-                MAPPER.writerFor(command);
-            }
+            warmUpSubtypes(Command.class);
+        }
+    }
+
+    private static void warmUpSubtypes(Class<?> type) {
+        if (type.isSealed()) {
+            Stream.of(type.getPermittedSubclasses()).forEach(AdminJson::warmUpSubtypes);
+        } else {
+            MAPPER.readerFor(type);
+            MAPPER.writerFor(type);
         }
     }
 

@@ -85,6 +85,19 @@ public sealed interface Command {
         }
     }
 
+    /** A change of the hedge credit. It completes once each live order is funded under it, or has ended. */
+    sealed interface HedgeCommand extends Command {}
+
+    /** Sets the credit rate of an existing spread, which keeps its priority. */
+    record SetSpread(SpreadLegs legs, @Rate long creditRate) implements HedgeCommand {}
+
+    record RemoveSpread(SpreadLegs legs) implements HedgeCommand {}
+
+    record SetCalendarCharge(String product, @Cents long calendarCharge) implements HedgeCommand {}
+
+    /** Identifies a spread. The order of the two legs does not matter. */
+    record SpreadLegs(String productA, int ratioA, String productB, int ratioB) {}
+
     /** Adds a member without funds. {@code tokenHash} is the SHA-256 of its token in lower-case hexadecimal. */
     record AddMember(String member, String tokenHash) implements Command {}
 

@@ -84,6 +84,19 @@ public record ExchangeInfo(
      */
     public record LeadInfo(String product, String lead, boolean designated, boolean idle, long markVolume) {}
 
+    /** A row of {@code spreads.csv}. The spread with {@code priority} 1 applies first. */
+    public record SpreadInfo(
+            int priority,
+            String productA,
+            int ratioA,
+            String productB,
+            int ratioB,
+            @Rate long creditRate) {
+        public BigDecimal decimalCreditRate() {
+            return FixedPoint.convertRate(creditRate);
+        }
+    }
+
     public record KillSwitchInfo(Scope scope, String id) {}
 
     public record MemberLocation(int shard, List<Integer> gateways) {}

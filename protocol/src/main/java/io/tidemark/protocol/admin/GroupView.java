@@ -79,6 +79,8 @@ public interface GroupView {
 
         List<ExchangeInfo.LeadInfo> listLeads();
 
+        Page<ExchangeInfo.SpreadInfo> listSpreads(LedgerRequest.ListSpreads query);
+
         LedgerProgress getProgress();
 
         long getLogTimeNs();

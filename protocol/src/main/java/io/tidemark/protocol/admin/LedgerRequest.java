@@ -214,6 +214,19 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Lists the spreads by priority. */
+    record ListSpreads(Page.Cursor start) implements LedgerRequest<Page<ExchangeInfo.SpreadInfo>> {
+        @Override
+        public boolean isAllowedFor(Principal principal) {
+            return true;
+        }
+
+        @Override
+        public Page<ExchangeInfo.SpreadInfo> readFrom(LedgerView ledger) {
+            return ledger.listSpreads(this);
+        }
+    }
+
     /** Reads the log time of a shard, which no clock step affects. */
     record GetLedgerTime() implements LedgerRequest<Long> {
         @Override

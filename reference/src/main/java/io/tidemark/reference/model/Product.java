@@ -60,6 +60,10 @@ public record Product(
                 name, rate, calendarChargeCents, memberLimit, groupLimit, maxOrderQuantity, lead, markVolume);
     }
 
+    public Product withCalendarCharge(long cents) {
+        return new Product(name, marginRate, cents, memberLimit, groupLimit, maxOrderQuantity, lead, markVolume);
+    }
+
     public Product withDefaultLimit(LimitScope scope, long limit) {
         return scope == LimitScope.MEMBER
                 ? new Product(

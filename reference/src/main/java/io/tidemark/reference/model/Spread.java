@@ -1,6 +1,7 @@
 package io.tidemark.reference.model;
 
 import io.tidemark.protocol.base.InvalidInputException;
+import java.util.List;
 
 /**
  * A row of {@code spreads.csv}: an inter-product credit. Products are indexes.
@@ -15,5 +16,12 @@ public record Spread(int productA, int ratioA, int productB, int ratioB, long cr
         if (productA == productB) {
             throw new InvalidInputException("product_a and product_b must differ");
         }
+    }
+
+    /** Returns the products and ratios, which identify a spread, in a form that does not depend on the order of the legs. */
+    public List<Integer> listLegs() {
+        return productA < productB
+                ? List.of(productA, ratioA, productB, ratioB)
+                : List.of(productB, ratioB, productA, ratioA);
     }
 }

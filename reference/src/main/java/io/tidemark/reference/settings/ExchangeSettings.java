@@ -171,10 +171,10 @@ public final class ExchangeSettings {
         acknowledgeChange(sourceGroup, changeNumber, writer);
     }
 
-    /** Tells every shard how many spreads {@code referenceData} has. */
+    /** Tells every shard the hedge version of {@code referenceData}. */
     public static void announceSpreadCount(ReferenceData referenceData, GroupLayout layout, MessageWriter writer) {
-        SpreadCountEncoder message = writer.begin(new SpreadCountEncoder())
-                .spreadCount(referenceData.getSpreads().size());
+        SpreadCountEncoder message =
+                writer.begin(new SpreadCountEncoder()).spreadCount(referenceData.getHedgeVersion());
         for (int shard = 0; shard < layout.shardCount(); shard++) {
             writer.send(layout.getShardGroup(shard), message);
         }

@@ -46,6 +46,7 @@ public final class ApiRouter {
         ChangeRoutes.addRoutes(api);
         ListingRoutes.addRoutes(api);
         MarkRoutes.addRoutes(api);
+        SpreadRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);
         new OverviewRoutes(context.sessions.getTopology()).addRoutes(api);
     }

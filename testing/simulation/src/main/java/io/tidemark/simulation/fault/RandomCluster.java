@@ -47,6 +47,7 @@ final class RandomCluster {
     private final LiveOrderCheck liveOrderCheck;
     private final CancelCheck cancelCheck;
     private final ListingWorkload listingWorkload;
+    private final CorrectionWorkload correctionWorkload;
 
     /** Adds what happens to {@code counts}, by name. */
     RandomCluster(SplittableRandom random, Consumer<String> trace, Map<String, Long> counts) {
@@ -58,6 +59,7 @@ final class RandomCluster {
         liveOrderCheck = new LiveOrderCheck(exchange);
         cancelCheck = new CancelCheck(exchange);
         listingWorkload = new ListingWorkload(this);
+        correctionWorkload = new CorrectionWorkload(this);
         // The seed's bits decide, so that the other draws stay the same.
         for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
             if ((exchange.getConfig().seed() >>> (Byte.SIZE + gateway) & 1) != 0) {
@@ -90,10 +92,12 @@ final class RandomCluster {
         }
         cancelCheck.scheduleCancelAlls(durationNs);
         listingWorkload.scheduleCommands(durationNs);
+        correctionWorkload.scheduleCommands(durationNs);
     }
 
     /** Runs the final checks. All faults must have ended. */
     void verifyRecovery() {
+        correctionWorkload.stopCommands();
         listingWorkload.resumeTrading();
         addCount("archive files", new ArchiveCheck(exchange, calls).verifyArchives());
         exchange.waitUntilQuiescent();
