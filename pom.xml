@@ -30,6 +30,7 @@
     <module>testing/verifier</module>
     <module>cli</module>
     <module>benchmarks</module>
+    <module>release</module>
     <module>testing/system-tests</module>
   </modules>
 

@@ -22,6 +22,19 @@
       <artifactId>tidemark-verifier</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- Only orders the build: a test unpacks the archive. -->
+    <dependency>
+      <groupId>io.tidemark</groupId>
+      <artifactId>tidemark-release</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>

@@ -53,6 +53,7 @@ class ReadmeTest {
                         "server/src/main/resources/api/openapi.yaml"))
                 .allSatisfy(file -> assertThat(home.resolve(file)).isNotEmptyFile());
         runReadmeCommands(home);
+        assertThat(runCommand(home, "benchmarks/run policies --rate 200 --duration 1 --commit-us 2000")).contains("| 2");
         try (Stream<Path> files = Files.walk(home)) {
             for (Path page :
                     files.filter(file -> file.toString().endsWith(".md")).toList()) {

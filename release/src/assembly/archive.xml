@@ -11,7 +11,14 @@
       <fileMode>0755</fileMode>
     </file>
     <file>
-      <source>${project.build.directory}/tidemark.jar</source>
+      <source>${project.basedir}/../cli/target/tidemark.jar</source>
+    </file>
+    <file>
+      <source>${project.basedir}/../benchmarks/target/tidemark.jar</source>
+      <destName>tidemark-benchmarks.jar</destName>
+    </file>
+    <file>
+      <source>${project.basedir}/../benchmarks/target/peer-agrona.jar</source>
     </file>
     <file>
       <source>${project.basedir}/../verifier/run</source>
@@ -50,6 +57,16 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>${project.basedir}/../benchmarks</directory>
+      <outputDirectory>benchmarks</outputDirectory>
+      <includes>
+        <include>run</include>
+        <include>plot</include>
+        <include>thread-times</include>
+      </includes>
+      <fileMode>0755</fileMode>
+    </fileSet>
+    <fileSet>
       <directory>${project.build.directory}/javadoc</directory>
       <outputDirectory>client/javadoc</outputDirectory>
     </fileSet>
@@ -58,6 +75,9 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes>
+        <exclude>io.tidemark:tidemark-benchmarks</exclude>
+      </excludes>
     </dependencySet>
   </dependencySets>
 </assembly>
