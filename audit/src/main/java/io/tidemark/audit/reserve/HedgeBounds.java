@@ -16,7 +16,7 @@ import java.util.Arrays;
 /**
  * Bounds in closed form how far fills can raise the net requirement of one {@link HedgeGroup}. Unlike {@link CloseBounds}, it uses only
  * the contracts that the account holds or opens, and the spreads that they can form. The derivation is in
- * journal/b80-opening-order-undoes-spread.md. It takes time linear in the group, and allocates nothing. Not thread-safe.
+ * journal/bugs/b80-opening-order-undoes-spread.md. It takes time linear in the group, and allocates nothing. Not thread-safe.
  */
 final class HedgeBounds {
     // Cover the rounding of doubles. The true amount is whole cents, so a bound is then rounded down.

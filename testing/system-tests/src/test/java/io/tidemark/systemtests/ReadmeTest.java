@@ -53,7 +53,8 @@ class ReadmeTest {
                         "server/src/main/resources/api/openapi.yaml"))
                 .allSatisfy(file -> assertThat(home.resolve(file)).isNotEmptyFile());
         runReadmeCommands(home);
-        assertThat(runCommand(home, "benchmarks/run policies --rate 200 --duration 1 --commit-us 2000")).contains("| 2");
+        assertThat(runCommand(home, "benchmarks/run policies --rate 200 --duration 1 --commit-us 2000"))
+                .contains("| 2000 |");
         try (Stream<Path> files = Files.walk(home)) {
             for (Path page :
                     files.filter(file -> file.toString().endsWith(".md")).toList()) {

@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 
 /**
  * Compares this replica's wall clock with those of its peers. The leader's clock is in every entry and every FIX message, so a
- * replica whose clock differs from two that agree is not to lead (journal/b524-clock-skew.md).
+ * replica whose clock differs from two that agree is not to lead (journal/bugs/b524-clock-skew.md).
  */
 public final class ClockSkew {
     private static final long MAX_SKEW_US = TimeUnit.SECONDS.toMicros(5);
