@@ -95,9 +95,12 @@ public final class Holder {
         if (amount > slice.idle) {
             return false;
         }
-        slice.takeCredit(amount, refillTime.getDemandWindow());
-        if (ledger.needsEarlyRefill(slice)) {
-            markDirty(slice);
+        slice.idle -= amount;
+        if (slice.isFunds()) {
+            slice.recordClaim(amount, refillTime.getDemandWindow());
+            if (ledger.needsEarlyRefill(slice)) {
+                markDirty(slice);
+            }
         }
         return true;
     }
@@ -191,7 +194,6 @@ public final class Holder {
         if (creditEpoch != epoch || amount == 0) {
             return;
         }
-        slice.subtractDemand(amount);
         if (slice.allowance == 0) {
             // The ledger may be short of a loss or a lower limit, so no later order of this entry may reuse it.
             slice.returning += amount;
@@ -200,11 +202,14 @@ public final class Holder {
             slice.idle = Math.addExact(slice.idle, amount);
             if (slice.idle > slice.allowance
                     || slice.requestTimeNs != Slice.NO_REQUEST
-                    || slice.exceedsReportedBound()) {
+                    || (slice.isFunds() && slice.exceedsReportedBound())) {
                 markDirty(slice);
             }
         }
-        slice.denialThreshold = SaturatingMath.add(slice.denialThreshold, amount);
+        if (slice.isFunds()) {
+            slice.subtractDemand(amount);
+            slice.denialThreshold = SaturatingMath.add(slice.denialThreshold, amount);
+        }
     }
 
     /** Like {@link #releaseCredit}, for credit that the ledger is about to collect: it goes back instead of becoming idle. */
@@ -411,7 +416,7 @@ public final class Holder {
         long localAmount = slice.idle + slice.returning + slice.returnedTotal - response.returnedTotal();
         long budget = SaturatingMath.add(response.availableElsewhere(), localAmount);
         long oldestArrivalNs = parkedClaims.getOldestArrivalNs(slice);
-        if (!ResourceIds.isFunds(slice.resource)
+        if (!slice.isFunds()
                 || oldestArrivalNs == Long.MAX_VALUE
                 || budget >= parkedClaims.sumWaitingClaims(slice)) {
             slice.shortage = null;
@@ -426,7 +431,7 @@ public final class Holder {
             return;
         }
         Slice slice = getSlice(denial.resource());
-        boolean isFunds = ResourceIds.isFunds(slice.resource);
+        boolean isFunds = slice.isFunds();
         if (isFunds && denial.requestNumber() > 0 && denial.requestNumber() != slice.requestCount) {
             // The shard responds to the later request too.
             return;

@@ -90,7 +90,7 @@ final class LedgerChannels {
         // The ledger decides an engine's request for lots without a sweep of that engine, so a return precedes the
         // request.
         boolean hasContendedReservation =
-                slice.provisional > 0 && !ResourceIds.isFunds(slice.resource) && parkedClaims.hasClaims(slice);
+                slice.provisional > 0 && !slice.isFunds() && parkedClaims.hasClaims(slice);
         if (slice.returning == 0 && !slice.isReturnDue && (!hasContendedReservation || slice.isProvisionalReported)) {
             return;
         }
@@ -144,7 +144,7 @@ final class LedgerChannels {
                 .idleAmount(slice.idle)
                 .smallestClaim(hasMissed ? smallestClaim : 0)
                 .requiredAmount(requiredAmount)
-                .expectedDemand(ResourceIds.isFunds(slice.resource) ? expectedDemand : peakClaim)
+                .expectedDemand(slice.isFunds() ? expectedDemand : peakClaim)
                 .steadyDemand(slice.reportedDemand)
                 .estimateBound(slice.reportedEstimate)
                 .peakClaim(peakClaim)
@@ -160,7 +160,7 @@ final class LedgerChannels {
         boolean isReportDue = (slice.isReportDue || slice.exceedsReportedBound())
                 && slice.allowance > 0
                 && slice.denialThreshold == Slice.NO_DENIAL;
-        return ResourceIds.isFunds(slice.resource)
+        return slice.isFunds()
                 && (isReportDue || (slice.idle < slice.refillCeiling && isBelowLowWaterMark(slice)));
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.escrow.holder;
 
 import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.escrow.policy.SaturatingMath;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.model.MarginMath;
@@ -8,6 +9,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of one resource that one holder alone may spend. The handle stays valid across epochs. */
@@ -29,16 +31,27 @@ public final class Slice {
     /** The steady demand is the sum of the claims of this many demand windows. */
     private static final int STEADY_WINDOW_COUNT = 10;
 
+    /** By the number of windows since the first claim, the factor from the gross demand to the steady demand. */
+    private static final double[] STEADY_FACTORS = IntStream.rangeClosed(0, GROSS_DECAY_POWERS.length)
+            .mapToDouble(age -> STEADY_WINDOW_COUNT / ((1 - getGrossDecay(age + 1L)) / (1 - GROSS_DECAY_FACTOR)))
+            .toArray();
+
     /** The forecast of a burst is this multiple of the net demand. */
     private static final int BURST_FACTOR = 4;
 
-    // The order path touches only the first eleven fields, which the JVM lays out in this order.
+    // The JVM lays out fields of one size in this order. A claim or a release of lots touches only the first four.
+
+    /** Set once, at the first use. */
+    long resource;
+
     long idle;
+    long allowance;
+    long requestTimeNs = NO_REQUEST;
+
+    // A claim or a release of funds also touches the fields up to reportedEstimate.
 
     /** An early request needs less idle than this. It falls with each short grant, which bounds their number. */
     long refillCeiling;
-
-    long allowance;
 
     /** The largest recent claim. */
     long peakClaim;
@@ -51,16 +64,25 @@ public final class Slice {
     /** The sum of the claims, with exponential decay. */
     long grossDemand;
 
+    /** The demand window in which {@link #grossDemand} last rose from 0. */
+    long firstDemandWindow;
+
+    /** The steady demand in the latest request. */
+    long reportedDemand;
+
     /** A claim of at least this amount is denied if it arrived by {@link #denialRequestTimeNs}. */
     long denialThreshold = NO_DENIAL;
-
-    long requestTimeNs = NO_REQUEST;
 
     /** The sum of the announced claims that are queued behind parked ones. */
     long queuedAmount;
 
-    /** Set once, at the first use. */
-    long resource;
+    /** The frozen funds of which a sweep may release some, and their bound in the latest request. */
+    long estimate;
+
+    long reportedEstimate;
+
+    /** Whether the steady demand has changed so much that the ledger should move the slice's level. */
+    boolean isReportDue;
 
     /** Credit that has left {@link #idle} and goes back to the ledger at the end of the entry. */
     long returning;
@@ -70,11 +92,6 @@ public final class Slice {
 
     /** Whether the latest return stated a provisional amount, whose changes the ledger must therefore learn. */
     boolean isProvisionalReported;
-
-    /** The frozen funds of which a sweep may release some, and their bound in the latest request. */
-    long estimate;
-
-    long reportedEstimate;
 
     /** The freeze that the fills of this epoch have not collected. */
     long uncollectedTotal;
@@ -101,15 +118,6 @@ public final class Slice {
     int allocationNumber;
     long requestCount;
 
-    /** The demand window in which {@link #grossDemand} last rose from 0. */
-    long firstDemandWindow;
-
-    /** The steady demand in the latest request. */
-    long reportedDemand;
-
-    /** Whether the steady demand has changed so much that the ledger should move the slice's level. */
-    boolean isReportDue;
-
     boolean isReturnDue;
     boolean isDirty;
 
@@ -133,9 +141,9 @@ public final class Slice {
         return returning;
     }
 
-    /** For prefetching: reads the first and the last field of the order path, and returns a meaningless sum. */
+    /** For prefetching: reads each cache line of the order path, and returns a meaningless sum. */
     public long loadFields() {
-        return idle + demandWindow + resource;
+        return resource + requestTimeNs + (isFunds() ? grossDemand + reportedEstimate : 0);
     }
 
     /** Returns the number of requests sent to the ledger, in all epochs. */
@@ -143,8 +151,12 @@ public final class Slice {
         return requestCount;
     }
 
-    void takeCredit(long amount, long currentWindow) {
-        idle -= amount;
+    boolean isFunds() {
+        return ResourceIds.isFunds(resource);
+    }
+
+    /** Adds a claim of funds to the forecasts. The slices of a limit have none, because they follow the reports of the engines. */
+    void recordClaim(long amount, long currentWindow) {
         peakClaim = Math.max(amount, peakClaim - (peakClaim >> PEAK_DECAY_SHIFT));
         addDemand(amount, currentWindow);
     }
@@ -181,8 +193,8 @@ public final class Slice {
 
     /** Returns the mean sum of the claims of 100 ms. The mean starts at the first claim, so it is unbiased at the open. */
     long getSteadyDemand(long currentWindow) {
-        double windowCount = (1 - getGrossDecay(currentWindow - firstDemandWindow + 1)) / (1 - GROSS_DECAY_FACTOR);
-        return (long) (STEADY_WINDOW_COUNT / windowCount * Math.max(0, decayGrossDemand(currentWindow) - peakClaim));
+        double factor = STEADY_FACTORS[(int) Math.min(currentWindow - firstDemandWindow, STEADY_FACTORS.length - 1)];
+        return (long) (factor * Math.max(0, decayGrossDemand(currentWindow) - peakClaim));
     }
 
     /** Returns what the slice needs in a burst until a refill can arrive. One large claim is not a trend. */
@@ -241,6 +253,11 @@ public final class Slice {
         output.writeLong(idle);
         output.writeLong(refillCeiling);
         output.writeLong(allowance);
+        boolean hasProtocolState = hasProtocolState();
+        output.writeBoolean(hasProtocolState);
+        if (!hasProtocolState) {
+            return;
+        }
         output.writeLong(peakClaim);
         output.writeLong(netDemand);
         output.writeLong(demandWindow);
@@ -266,13 +283,7 @@ public final class Slice {
         if (hasDenial) {
             Snapshots.writeLongs(output, denialRequestTimeNs, repeatChargeEndNs);
         }
-        boolean hasRareFields = provisional != 0
-                || isProvisionalReported
-                || returning != 0
-                || isReturnDue
-                || uncollectedTotal != 0
-                || estimate != 0
-                || reportedEstimate != 0;
+        boolean hasRareFields = hasRareFields();
         output.writeBoolean(hasRareFields);
         if (hasRareFields) {
             output.writeLong(provisional);
@@ -283,12 +294,36 @@ public final class Slice {
         }
     }
 
+    /** Returns false for most slices of a limit, which no message has named. */
+    private boolean hasProtocolState() {
+        return isFunds()
+                || allocationNumber != 0
+                || requestCount != 0
+                || grantedTotal != 0
+                || returnedTotal != 0
+                || denialRequestTimeNs != 0
+                || hasRareFields();
+    }
+
+    private boolean hasRareFields() {
+        return provisional != 0
+                || isProvisionalReported
+                || returning != 0
+                || isReturnDue
+                || uncollectedTotal != 0
+                || estimate != 0
+                || reportedEstimate != 0;
+    }
+
     static Slice readSnapshot(DataInput input) throws IOException {
         Slice slice = new Slice();
         slice.resource = input.readLong();
         slice.idle = input.readLong();
         slice.refillCeiling = input.readLong();
         slice.allowance = input.readLong();
+        if (!input.readBoolean()) {
+            return slice;
+        }
         slice.peakClaim = input.readLong();
         slice.netDemand = input.readLong();
         slice.demandWindow = input.readLong();
@@ -307,7 +342,6 @@ public final class Slice {
         slice.reportedDemand = input.readLong();
         slice.isReportDue = input.readBoolean();
         if (input.readBoolean()) {
-
             slice.denialRequestTimeNs = input.readLong();
             slice.repeatChargeEndNs = input.readLong();
         }
