@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.wire.AllocationEncoder;
+import io.tidemark.protocol.wire.DenialEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -79,6 +80,39 @@ class RestingTopUpTest {
         }
 
         assertThat(fixture.gatewayOutput).anyMatch(report -> report.startsWith("removed 3"));
+    }
+
+    /** B592 */
+    @Test
+    void denialDecidesTheTopUpsOfAWaitingOrderButNotThoseOfALaterOrder() throws IOException {
+        fixture.amendOrder(2, 3, 100);
+        fixture.placeOrder(3, UNFUNDED_ACCOUNT, Side.BUY, 2, 100, TimeInForce.DAY);
+        fixture.restartFromSnapshot();
+        denyTopUp(/* requestNumber= */ 1);
+        assertThat(fixture.gatewayOutput)
+                .contains("removed 1 insufficient_funds", "removed 3 insufficient_funds", "removed 2 ioc_unfilled");
+
+        for (int order = 4; order < 64; order += 2) {
+            fixture.gatewayOutput.clear();
+            fixture.advanceTime(1);
+            fixture.placeOrder(order, UNFUNDED_ACCOUNT, Side.BUY, 2, 100, TimeInForce.DAY);
+            fixture.placeOrder(order + 1, FUNDED_ACCOUNT, Side.SELL, 2, 100, TimeInForce.IOC);
+            assertThat(fixture.gatewayOutput).isEmpty();
+
+            denyTopUp(/* requestNumber= */ order / 2);
+            assertThat(fixture.gatewayOutput).contains("removed " + order + " insufficient_funds");
+        }
+    }
+
+    private void denyTopUp(long requestNumber) {
+        fixture.deliverMessage(
+                SHARD_GROUP,
+                fixture.beginMessage(new DenialEncoder())
+                        .resource(ResourceIds.getFunds(1))
+                        .threshold(1)
+                        .requestNumber(requestNumber)
+                        .returnedTotal(0)
+                        .epoch(0));
     }
 
     private void grantTopUp() {

@@ -124,7 +124,7 @@ public final class Matcher {
         if (deferredOrders.hasEarlierRequest(order)) {
             deferredOrders.addOrder(order);
         } else if (isQueued || !tryCompleteOrder(order)) {
-            waitingOrders.appendOrder(order);
+            waitingOrders.appendOrder(order, holder.getTimeNs());
         }
     }
 
@@ -229,6 +229,7 @@ public final class Matcher {
         waitingOrders.writeSnapshot(output);
         heldOrders.writeSnapshot(output);
         deferredOrders.writeSnapshot(output);
+        waitingOrders.writeWaitStarts(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -237,6 +238,7 @@ public final class Matcher {
         waitingOrders.readSnapshot(input, orders);
         heldOrders.readSnapshot(input, orders);
         deferredOrders.readSnapshot(input, orders);
+        waitingOrders.readWaitStarts(input);
     }
 
     /** The book may have changed during the wait, so a failure counts only against a maker that needs as much. */
@@ -367,7 +369,7 @@ public final class Matcher {
             releaseReservedMakerCredit();
         }
         order.setClaimedTopUp(claimedAmount);
-        return holder.claimCreditUnpaced(slice, claimedAmount, order.getAccount(), order.getDeadlineNs());
+        return claimTopUp(order, slice, claimedAmount);
     }
 
     private ClaimResult takeMakerTopUp(BookOrder taker, long takerTopUp, BookOrder maker, long amount) {
@@ -387,11 +389,18 @@ public final class Matcher {
         }
         releaseReservedMakerCredit();
         taker.setClaimedTopUp(amount);
-        ClaimResult result = holder.claimCreditUnpaced(slice, amount, taker.getAccount(), taker.getDeadlineNs());
+        ClaimResult result = claimTopUp(taker, slice, amount);
         if (result == ClaimResult.PENDING) {
             waitingOrders.setMakerMember(taker.getAccount(), getMember(maker));
         }
         return result;
+    }
+
+    /** One denial decides all top-ups of the orders that were waiting when it was requested. A later order asks again. */
+    private ClaimResult claimTopUp(BookOrder taker, Slice slice, long amount) {
+        return holder.isDeniedSince(slice, amount, waitingOrders.getWaitStartNs(taker))
+                ? ClaimResult.DENIED
+                : holder.claimCredit(slice, amount, taker.getAccount(), taker.getDeadlineNs());
     }
 
     private void releaseReservedMakerCredit() {

@@ -39,6 +39,8 @@ public final class WaitingOrders {
     /** By account, the member of the resting order whose top-up the first order waits for, if not for its own. */
     private final Map<Integer, Integer> makerMembersByAccount = new TreeMap<>();
 
+    private final Map<Integer, Long> waitStartsNsBySlot = new TreeMap<>();
+
     public WaitingOrders(BookOrderPool pool) {
         this.pool = pool;
     }
@@ -47,7 +49,17 @@ public final class WaitingOrders {
         return !queuesByAccount.isEmpty() && queuesByAccount.containsKey(account);
     }
 
-    void appendOrder(BookOrder order) {
+    void appendOrder(BookOrder order, long nowNs) {
+        enqueueOrder(order);
+        waitStartsNsBySlot.put(order.getSlot(), nowNs);
+    }
+
+    /** Returns {@code Long.MAX_VALUE} for an order that does not wait. */
+    long getWaitStartNs(BookOrder order) {
+        return waitStartsNsBySlot.getOrDefault(order.getSlot(), Long.MAX_VALUE);
+    }
+
+    private void enqueueOrder(BookOrder order) {
         AccountQueue queue = queuesByAccount.get(order.getAccount());
         if (queue == null) {
             queuesByAccount.put(order.getAccount(), new AccountQueue(order.getSlot()));
@@ -80,6 +92,7 @@ public final class WaitingOrders {
         if (queue == null) {
             return;
         }
+        waitStartsNsBySlot.remove(order.getSlot());
         if (queue.firstSlot != order.getSlot()) {
             queue.laterSlots.remove(order.getSequence(), order.getSlot());
         } else if (queue.laterSlots.isEmpty()) {
@@ -102,8 +115,19 @@ public final class WaitingOrders {
         });
     }
 
+    void writeWaitStarts(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, waitStartsNsBySlot.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
+        });
+    }
+
+    void readWaitStarts(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> waitStartsNsBySlot.put(input.readInt(), input.readLong()));
+    }
+
     void readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
-        Snapshots.readEach(input, () -> appendOrder(BookOrder.readSnapshot(input, orders)));
+        Snapshots.readEach(input, () -> enqueueOrder(BookOrder.readSnapshot(input, orders)));
         Snapshots.readEach(input, () -> setMakerMember(input.readInt(), input.readInt()));
     }
 }

@@ -35,6 +35,10 @@ public final class Holder {
     private static final long MAX_QUEUED_CLAIM = 1L << 44;
 
     private final int group;
+
+    /** An engine's requests are not paced, because another member's order may be waiting for the response. */
+    private final boolean isEngine;
+
     private final OpeningAllocation opening;
     private final AllocationPolicy policy;
     private final ClaimListener listener;
@@ -62,6 +66,7 @@ public final class Holder {
             MessageSink sink,
             ClaimListener listener) {
         this.group = group;
+        isEngine = group >= layout.gatewayCount();
         this.opening = opening;
         this.policy = policy;
         this.listener = listener;
@@ -119,11 +124,9 @@ public final class Holder {
         return claimCredit(slice, amount, claimId, nowNs, deadlineNs);
     }
 
-    /** Like {@link #claimCredit(Slice, long, long, long)}, but the latest denial applies if the claim would wait for the rate limit of requests. */
-    public ClaimResult claimCreditUnpaced(Slice slice, long amount, long claimId, long deadlineNs) {
-        boolean isPaced =
-                amount > slice.idle && amount >= slice.denialThreshold && nowNs < DenialPacer.getNextRequestNs(slice);
-        return isPaced ? ClaimResult.DENIED : claimCredit(slice, amount, claimId, deadlineNs);
+    /** Returns whether the latest denial covers {@code amount}, and its request was sent at or after {@code timeNs}. */
+    public boolean isDeniedSince(Slice slice, long amount, long timeNs) {
+        return amount >= slice.denialThreshold && timeNs <= slice.denialRequestTimeNs;
     }
 
     /** Like {@link #claimCredit(Slice, long, long, long)}, for a request that has been waiting since {@code arrivalNs}. */
@@ -316,6 +319,11 @@ public final class Holder {
         }
     }
 
+    /** Returns the log time of the current entry. */
+    public long getTimeNs() {
+        return nowNs;
+    }
+
     public int getEpoch() {
         return epoch;
     }
@@ -377,7 +385,7 @@ public final class Holder {
                 parkedClaims.postponeClaim(claim, deadlineNs);
             }
         }
-        return denialPacer.tryChargeRequest(slice, nowNs);
+        return isEngine || denialPacer.tryChargeRequest(slice, nowNs);
     }
 
     private void onAllocation(AllocationDecoder allocation) {
@@ -480,7 +488,7 @@ public final class Holder {
 
     /** A cancel or a close at another holder may have freed the amount of a claim that is newer than the denial. */
     private boolean isDenied(Slice slice, long amount, long arrivalNs) {
-        return (amount >= slice.denialThreshold && arrivalNs <= slice.denialRequestTimeNs)
+        return isDeniedSince(slice, amount, arrivalNs)
                 || (isBeyondShortageBudget(slice, amount, arrivalNs) && refillTime.isOverdue(nowNs - arrivalNs));
     }
 

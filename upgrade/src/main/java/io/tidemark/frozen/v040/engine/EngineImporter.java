@@ -36,6 +36,8 @@ public final class EngineImporter {
         getField(engine, "selected", SelectedOrders.class).scan.writeSnapshot(output);
         getField(engine, "orders", BookOrderTable.class).writeSnapshot(output);
         getField(engine, "matcher", Matcher.class).writeSnapshot(output);
+        // The start times of the waits for top-ups: none, so each order asks the shard.
+        output.writeInt(0);
         getField(engine, "lots", EngineLots.class).writeSnapshot(output);
         getField(engine, "directCancels", DirectCancels.class).writeSnapshot(output);
         getField(engine, "reservations", LotReservations.class).writeSnapshot(output);
