@@ -1,5 +1,6 @@
 package io.tidemark.model;
 
+import io.tidemark.model.accept.AcceptModel;
 import io.tidemark.model.check.Check;
 import io.tidemark.model.escrow.EscrowConfiguration;
 import io.tidemark.model.protocol.ProtocolConfiguration;
@@ -53,7 +54,8 @@ public final class ModelCheck implements Callable<Integer> {
         return Stream.of(
                         ProtocolConfiguration.createChecks(),
                         EscrowConfiguration.createChecks(),
-                        RecoveryModel.createChecks())
+                        RecoveryModel.createChecks(),
+                        AcceptModel.createChecks())
                 .flatMap(List::stream)
                 .toList();
     }

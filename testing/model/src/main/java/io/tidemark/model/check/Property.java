@@ -28,6 +28,10 @@ public enum Property {
     PROGRESS,
     /** Requests to the ledger are proportional to outside events, so holders and the ledger cannot livelock. */
     BOUNDED_REQUESTS,
+    /** A client receives an account's events in the order of their sequence numbers in the log, without a gap. */
+    EVENTS_IN_ORDER,
+    /** A committed event does not wait for an engine that had no part in it. */
+    EVENT_NEEDS_ONLY_ITS_ENGINE,
     /** No leader lacks or replaces a committed entry of its group's log. */
     COMMITTED_ENTRY_SURVIVES,
     /** Three running replicas can elect a leader, and so can two that have excluded the third. */
