@@ -10,7 +10,6 @@ import static io.tidemark.escrow.holder.ClaimResult.PENDING;
 import static io.tidemark.escrow.holder.ClaimResult.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.lender.HoldStatus;
 import io.tidemark.escrow.lender.Pool;
 import io.tidemark.escrow.policy.AllocationPolicy;

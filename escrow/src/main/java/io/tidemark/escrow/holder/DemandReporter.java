@@ -46,7 +46,7 @@ public final class DemandReporter {
     public LimitDemand getDemand(long resource) {
         LimitDemand demand = demandsByResource.get(resource);
         if (demand == null) {
-            demand = new LimitDemand(holder.getSlice(resource), layout.gatewayCount(), policy.firstReportMissCount());
+            demand = new LimitDemand(holder.getSlice(resource), layout.gatewayCount());
             demandsByResource.put(resource, demand);
             demands.add(demand);
         }
@@ -63,9 +63,8 @@ public final class DemandReporter {
             demand.missCounts[gateway]++;
             demand.missTotal++;
         }
-        if (demand.missTotal >= demand.reportMissCount && nowNs - reportIntervalNs >= demand.lastReportTimeNs) {
+        if (demand.missTotal >= policy.reportMissCount() && nowNs - reportIntervalNs >= demand.lastReportTimeNs) {
             sendReport(demand, /* includesMisses= */ true);
-            demand.reportMissCount = Math.min(2 * demand.reportMissCount, policy.maxReportMissCount());
             demand.lastReportTimeNs = nowNs;
             demand.missTotal = 0;
             demand.peakFrozen = demand.frozen;

@@ -4,7 +4,6 @@ import io.tidemark.escrow.holder.ParkedClaims.Claim;
 import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.RefillTime;
-import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.escrow.policy.SaturatingMath;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -424,9 +423,7 @@ public final class Holder {
         long localAmount = slice.idle + slice.returning + slice.returnedTotal - response.returnedTotal();
         long budget = SaturatingMath.add(response.availableElsewhere(), localAmount);
         long oldestArrivalNs = parkedClaims.getOldestArrivalNs(slice);
-        if (!slice.isFunds()
-                || oldestArrivalNs == Long.MAX_VALUE
-                || budget >= parkedClaims.sumWaitingClaims(slice)) {
+        if (!slice.isFunds() || oldestArrivalNs == Long.MAX_VALUE || budget >= parkedClaims.sumWaitingClaims(slice)) {
             slice.shortage = null;
         } else {
             slice.shortage = Objects.requireNonNullElseGet(slice.shortage, ClaimBudget::new);

@@ -89,8 +89,7 @@ final class LedgerChannels {
         slice.enforceAllowance();
         // The ledger decides an engine's request for lots without a sweep of that engine, so a return precedes the
         // request.
-        boolean hasContendedReservation =
-                slice.provisional > 0 && !slice.isFunds() && parkedClaims.hasClaims(slice);
+        boolean hasContendedReservation = slice.provisional > 0 && !slice.isFunds() && parkedClaims.hasClaims(slice);
         if (slice.returning == 0 && !slice.isReturnDue && (!hasContendedReservation || slice.isProvisionalReported)) {
             return;
         }
@@ -160,8 +159,7 @@ final class LedgerChannels {
         boolean isReportDue = (slice.isReportDue || slice.exceedsReportedBound())
                 && slice.allowance > 0
                 && slice.denialThreshold == Slice.NO_DENIAL;
-        return slice.isFunds()
-                && (isReportDue || (slice.idle < slice.refillCeiling && isBelowLowWaterMark(slice)));
+        return slice.isFunds() && (isReportDue || (slice.idle < slice.refillCeiling && isBelowLowWaterMark(slice)));
     }
 
     private boolean isBelowLowWaterMark(Slice slice) {

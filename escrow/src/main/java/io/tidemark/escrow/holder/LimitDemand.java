@@ -13,7 +13,6 @@ public final class LimitDemand {
     final int[] missCounts;
 
     int missTotal;
-    int reportMissCount;
     long lastReportTimeNs = Long.MIN_VALUE;
 
     /** What the engine's live orders hold. */
@@ -22,10 +21,9 @@ public final class LimitDemand {
     long peakFrozen;
     long reportedPeakFrozen;
 
-    LimitDemand(Slice slice, int gatewayCount, int reportMissCount) {
+    LimitDemand(Slice slice, int gatewayCount) {
         this.slice = slice;
         this.missCounts = new int[gatewayCount];
-        this.reportMissCount = reportMissCount;
     }
 
     public Slice getSlice() {
@@ -33,7 +31,6 @@ public final class LimitDemand {
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
-        output.writeInt(reportMissCount);
         Snapshots.writeLongs(output, lastReportTimeNs, frozen, peakFrozen, reportedPeakFrozen);
         output.writeInt(missTotal);
         for (int gateway = 0; gateway < missCounts.length; gateway++) {
@@ -45,7 +42,6 @@ public final class LimitDemand {
     }
 
     void readSnapshot(DataInput input) throws IOException {
-        reportMissCount = input.readInt();
         lastReportTimeNs = input.readLong();
         frozen = input.readLong();
         peakFrozen = input.readLong();

@@ -151,30 +151,44 @@ final class LimitBalancer {
     /** Engines get lots as they return. Gateways wait for the last return, so that each needs one grant. */
     private long moveTowardTargets(Pool pool, long nowNs) {
         long[] lots = targets.computeTargets(pool);
-        boolean isEngineShort = false;
         for (int index = 0; index < lots.length; index++) {
-            Loan loan = pool.loans.get(index);
-            if (targets.isEngine(loan)) {
-                grantLots(pool, loan, lots[index]);
-                isEngineShort |= isBelowTarget(loan, lots[index]);
+            if (targets.isEngine(pool.loans.get(index))) {
+                grantLots(pool, pool.loans.get(index), lots[index]);
             }
         }
-        boolean awaitsReturn = false;
-        for (int index = 0; index < lots.length; index++) {
-            Loan loan = pool.loans.get(index);
-            long excess = loan.outstanding - lots[index];
-            boolean isTolerated = excess <= (isEngineShort ? 0 : lots[index] * tolerancePercent / 100);
-            if (pool.isRestoreDue && !isTolerated && loan.allowance > 0 && !loan.isReturnDue()) {
-                holders.sendRecall(pool, loan, excess);
-            }
-            awaitsReturn |= loan.isReturnDue() && !loan.isUnreachable(nowNs);
+        if (pool.isRestoreDue) {
+            pool.isRestoreDue = false;
+            recallExcess(pool, lots);
         }
-        pool.isRestoreDue = false;
+        boolean awaitsReturn = pool.loans.stream().anyMatch(loan -> loan.isReturnDue() && !loan.isUnreachable(nowNs));
         if (awaitsReturn) {
             return nowNs + Loan.RETURN_TIMEOUT_NS;
         }
         grantToGateways(pool, lots);
         return Long.MAX_VALUE;
+    }
+
+    /** Recalls only what the loans below their targets lack, largest excess first, so that few holders get a message. */
+    private void recallExcess(Pool pool, long[] lots) {
+        long lackingTotal = -pool.getFree();
+        long[] excesses = new long[lots.length];
+        for (int index = 0; index < lots.length; index++) {
+            Loan loan = pool.loans.get(index);
+            lackingTotal += isBelowTarget(loan, lots[index]) ? lots[index] - loan.outstanding : 0;
+            excesses[index] = loan.allowance > 0 && !loan.isReturnDue() ? loan.outstanding - lots[index] : 0;
+        }
+        while (lackingTotal > 0) {
+            int largest = 0;
+            for (int index = 1; index < excesses.length; index++) {
+                largest = excesses[index] > excesses[largest] ? index : largest;
+            }
+            if (excesses[largest] <= 0) {
+                return;
+            }
+            holders.sendRecall(pool, pool.loans.get(largest), excesses[largest]);
+            lackingTotal -= excesses[largest];
+            excesses[largest] = 0;
+        }
     }
 
     /** If the pool cannot raise all of them to their targets, each gets the same part of what it lacks. */

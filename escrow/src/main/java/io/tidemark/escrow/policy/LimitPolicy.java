@@ -6,19 +6,17 @@ package io.tidemark.escrow.policy;
  *
  * @param minEnginePercent the part of the room below which the engines' reserve never falls
  * @param reserveFactor an engine's reserve is at least this multiple of its recent peak use
- * @param firstReportMissCount the misses after which an engine first reports the demand for a limit
- * @param maxReportMissCount that number doubles with each report, up to this one
+ * @param reportMissCount the misses after which an engine reports the demand for a limit
  * @param reportIntervalMs the least time between two reports that misses cause
  * @param priorMissCount the weight of a gateway's present share against its reported misses
- * @param tolerancePercent a slice that is this close to its target is left alone
+ * @param tolerancePercent a slice that lacks at most this part of its target gets no grant
  */
 public record LimitPolicy(
         int minEnginePercent,
         int reserveFactor,
-        int firstReportMissCount,
-        int maxReportMissCount,
+        int reportMissCount,
         int reportIntervalMs,
         int priorMissCount,
         int tolerancePercent) {
-    public static final LimitPolicy DEFAULT = new LimitPolicy(25, 2, 16, 1024, 100, 2, 20);
+    public static final LimitPolicy DEFAULT = new LimitPolicy(25, 2, 16, 20, 2, 30);
 }

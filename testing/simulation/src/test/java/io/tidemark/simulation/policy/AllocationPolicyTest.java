@@ -126,7 +126,7 @@ class AllocationPolicyTest {
     void slicesFollowADemandThatLasts() {
         Workload workload =
                 WorkloadGenerator.generate(createOptions(Scenario.HOT_GATEWAY).build());
-        var withoutReports = new LimitPolicy(25, 2, Integer.MAX_VALUE, Integer.MAX_VALUE, 100, 2, 20);
+        var withoutReports = new LimitPolicy(25, 2, Integer.MAX_VALUE, 20, 2, 30);
         var fixedPolicy = new AllocationPolicy(
                 AllocationPolicy.DEFAULT_PARK_TIMEOUT_NS, AllocationPolicy.DEFAULT_STEP_SIZE, withoutReports);
 

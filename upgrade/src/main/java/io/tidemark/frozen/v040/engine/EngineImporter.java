@@ -2,6 +2,8 @@ package io.tidemark.frozen.v040.engine;
 
 import static io.tidemark.upgrade.reflect.PrivateFields.getField;
 
+import io.tidemark.frozen.v040.escrow.DemandReporter;
+import io.tidemark.frozen.v040.escrow.DemandSection;
 import io.tidemark.frozen.v040.escrow.Holder;
 import io.tidemark.frozen.v040.escrow.HolderSection;
 import io.tidemark.frozen.v040.escrow.StepPacer;
@@ -9,7 +11,9 @@ import io.tidemark.frozen.v040.escrow.Uptime;
 import io.tidemark.frozen.v040.margin.settings.EarlyMessages;
 import io.tidemark.frozen.v040.margin.settings.ExchangeSettings;
 import io.tidemark.protocol.base.Snapshots;
+import java.io.ByteArrayOutputStream;
 import java.io.DataOutput;
+import java.io.DataOutputStream;
 import java.io.IOException;
 
 /** Converts the state of an engine of release 0.4.0. It is in the frozen package, so that it can use that package's classes. */
@@ -38,7 +42,7 @@ public final class EngineImporter {
         getField(engine, "matcher", Matcher.class).writeSnapshot(output);
         // The start times of the waits for top-ups: none, so each order asks the shard.
         output.writeInt(0);
-        getField(engine, "lots", EngineLots.class).writeSnapshot(output);
+        writeLots(getField(engine, "lots", EngineLots.class), output);
         getField(engine, "directCancels", DirectCancels.class).writeSnapshot(output);
         getField(engine, "reservations", LotReservations.class).writeSnapshot(output);
         getField(engine, "earlyCancels", EarlyCancels.class).writeSnapshot(output);
@@ -46,5 +50,16 @@ public final class EngineImporter {
         output.writeInt(1);
         output.writeInt(0);
         output.writeInt(0);
+    }
+
+    /** The demand lies between the last claim id and the waits, which are unchanged. */
+    private static void writeLots(EngineLots lots, DataOutput output) throws IOException {
+        var snapshot = new ByteArrayOutputStream();
+        lots.writeSnapshot(new DataOutputStream(snapshot));
+        byte[] bytes = snapshot.toByteArray();
+        output.write(bytes, 0, Long.BYTES);
+        int waitsOffset =
+                Long.BYTES + DemandSection.writeSnapshot(getField(lots, "reporter", DemandReporter.class), output);
+        output.write(bytes, waitsOffset, bytes.length - waitsOffset);
     }
 }
