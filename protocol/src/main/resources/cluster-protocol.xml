@@ -309,6 +309,21 @@
     <field name="inMarginCall" id="2" type="Flag"/>
   </sbe:message>
 
+  <!-- Shard to the gateways, on a change: whether the member's equity covers its collected margin and its loans. -->
+  <sbe:message name="FundingStatus" id="600" sinceVersion="5">
+    <field name="member" id="1" type="int32"/>
+    <field name="unfunded" id="2" type="Flag" description="TRUE if the marked equity does not"/>
+    <field name="unproven" id="3" type="Flag" description="TRUE if the recorded equity does not, less the losses that a stale feed can hide"/>
+  </sbe:message>
+
+  <!-- Gateway to shard, ahead of the confirmation that releases the margin which a fill retains. -->
+  <sbe:message name="RetentionNotice" id="601" sinceVersion="5">
+    <field name="tradeId" id="1" type="int64"/>
+    <field name="amount" id="2" type="int64"/>
+    <field name="member" id="3" type="int32"/>
+    <field name="contract" id="4" type="int32"/>
+  </sbe:message>
+
   <!-- Gateway to shard: asks for the member's permit for an unfunded step out of a spread. -->
   <sbe:message name="StepPermitRequest" id="240">
     <field name="member" id="1" type="int32"/>

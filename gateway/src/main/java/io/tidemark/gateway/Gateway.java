@@ -34,6 +34,7 @@ import io.tidemark.gateway.close.UnfundedClosePermits;
 import io.tidemark.gateway.credit.CreditCheck;
 import io.tidemark.gateway.credit.EngineChannels;
 import io.tidemark.gateway.credit.EngineExposures;
+import io.tidemark.gateway.credit.FundingProofs;
 import io.tidemark.gateway.credit.HeldLeases;
 import io.tidemark.gateway.credit.MarkProbes;
 import io.tidemark.gateway.credit.MissPredictor;
@@ -83,6 +84,7 @@ import io.tidemark.protocol.wire.ExposureQueryDecoder;
 import io.tidemark.protocol.wire.FixDisconnectDecoder;
 import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.FundingStatusDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.LeaseGrantDecoder;
 import io.tidemark.protocol.wire.LeaseSuspensionDecoder;
@@ -158,6 +160,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final OrderTable orders;
     private final CreditCheck credit;
     private final SampledMargins margins;
+    private final FundingProofs proofs;
     private final ReserveNeeds reserveNeeds;
     private final CloseReserves reserves;
     private final ReserveClaims reserveClaims;
@@ -234,9 +237,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         relayedCancels = new RelayedCancels(index, layout, accounts, contracts, orders, pacer, outbox);
         oversizedOrders = new OversizedOrders(contracts, orders, engines, relayedCancels, pacer, writer);
         margins = new SampledMargins(contracts, engines, exchange.referenceData());
+        proofs = new FundingProofs(leases, margins, positions);
         var confirmed = new ConfirmedPositions(layout, accounts, positions, exchange.referenceData(), outbox);
         reserveNeeds = new ReserveNeeds(holder, contracts, margins, confirmed, positions, orders);
-        closeCancels = new CloseCancels(contracts, orders, holder, reserveNeeds, pacer, engines, relayedCancels);
+        closeCancels =
+                new CloseCancels(contracts, orders, holder, reserveNeeds, proofs, pacer, engines, relayedCancels);
         var exits = new SpreadExits(settings, contracts, positions, stepPermits);
         reserves = new CloseReserves(accounts, holder, margins, confirmed, reserveNeeds, exits);
         reserveClaims = new ReserveClaims(layout, holder, reserves, closeCancels, writer);
@@ -244,10 +249,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
         reserveChanges = new ReserveChanges(
                 accounts, positions, orders, holder, margins, confirmed, reserves, reserveClaims, lossHolds);
         exemptCloses = new ExemptCloses(accounts, contracts, reserves);
-        reserveReviews =
-                new ReserveReviews(accounts, margins, reserves, reserveClaims, exemptCloses, lossHolds, writer);
-        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, margins, counters);
-        funding = new OrderFunding(contracts, positions, engines, credit, reserves);
+        reserveReviews = new ReserveReviews(
+                accounts, margins, reserves, reserveClaims, closeCancels, exemptCloses, lossHolds, writer);
+        credit = new CreditCheck(holder, accounts.getLimitSlices(), leases, proofs, counters);
+        funding = new OrderFunding(contracts, proofs, credit, reserves);
         fixAcceptor = new FixAcceptor(index, new FixLookup(), listener::getFixConnection);
         var events = new EventWriter(contracts, counters, listener, fixAcceptor);
 
@@ -580,6 +585,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         closeCancels.writeSnapshot(output);
         reserveReviews.writeSnapshot(output);
         reserveChanges.writeSnapshot(output);
+        proofs.writeSnapshot(output);
         cancelOnDisconnect.writeSnapshot(output);
         fixAcceptor.writeSnapshot(output);
         cancelScan.writeSnapshot(output);
@@ -616,6 +622,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         closeCancels.readSnapshot(input, accounts);
         reserveReviews.readSnapshot(input);
         reserveChanges.readSnapshot(input);
+        proofs.readSnapshot(input);
         cancelOnDisconnect.readSnapshot(input);
         fixAcceptor.readSnapshot(input);
         cancelScan.readSnapshot(input);
@@ -725,6 +732,10 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
                 credit.setMarginCall(status.member(), status.inMarginCall() == Flag.TRUE);
             }
+            case FundingStatusDecoder.TEMPLATE_ID -> {
+                proofs.onStatus(wrapDecoder(new FundingStatusDecoder(), buffer, offset));
+                reserveReviews.onFundingStatus();
+            }
             case RelayedCancelDecoder.TEMPLATE_ID -> {
                 RelayedCancelDecoder cancel = wrapDecoder(new RelayedCancelDecoder(), buffer, offset);
                 // Release 0.4.0 numbered its own.
@@ -820,6 +831,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         }
         // Precedes the claims of the review, which may need the margin that the shards withhold until then.
         if (updates.stream().anyMatch(ReferenceUpdate::setsMarginTerms)) {
+            margins.onMarginTermsChange();
             lossHolds.onMarginTermsChange(previous);
             ExchangeSettings.acknowledgeMarginTerms(
                     ExchangeSettings.decodeChangeNumber(buffer, offset), layout, writer);

@@ -19,6 +19,7 @@ import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
 import io.tidemark.protocol.wire.PositionConfirmationDecoder;
+import io.tidemark.protocol.wire.RetentionNoticeDecoder;
 import io.tidemark.protocol.wire.RevaluationRequestDecoder;
 import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
@@ -182,6 +183,7 @@ public final class EscrowPeers {
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
                 && templateId != SpreadCountDecoder.TEMPLATE_ID
                 && templateId != MarginTermsAckDecoder.TEMPLATE_ID
+                && templateId != RetentionNoticeDecoder.TEMPLATE_ID
                 && templateId != EngineStatusDecoder.TEMPLATE_ID
                 && templateId != RevaluationRequestDecoder.TEMPLATE_ID
                 && templateId != StepPermitReturnDecoder.TEMPLATE_ID) {

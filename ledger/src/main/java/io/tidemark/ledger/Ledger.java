@@ -32,11 +32,11 @@ import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.ledger.state.Valuation;
 import io.tidemark.ledger.transfer.Transfers;
-import io.tidemark.ledger.valuation.CarriedLosses;
 import io.tidemark.ledger.valuation.FeedMonitor;
 import io.tidemark.ledger.valuation.LateMembers;
 import io.tidemark.ledger.valuation.RevaluationScheduler;
 import io.tidemark.ledger.valuation.TermsCredits;
+import io.tidemark.ledger.valuation.UnreportedFillHolds;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -90,6 +90,7 @@ import io.tidemark.protocol.wire.PriceProgressDecoder;
 import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
+import io.tidemark.protocol.wire.RetentionNoticeDecoder;
 import io.tidemark.protocol.wire.RevaluationRequestDecoder;
 import io.tidemark.protocol.wire.SettlementProposalDecoder;
 import io.tidemark.protocol.wire.SettlementVerdictDecoder;
@@ -139,7 +140,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final PositionLimits limits;
     private final TermsCredits termsCredits;
     private final Confirmations confirmations;
-    private final CarriedLosses carriedLosses;
+    private final UnreportedFillHolds fillHolds;
     private final EngineFeeds feeds;
     private final DenialDeferrals deferrals;
     private final ChangeLog changeLog;
@@ -173,7 +174,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         limits = new PositionLimits(shard);
         termsCredits = new TermsCredits(shard, members);
         confirmations = new Confirmations(shard, members, corrector, monitor, termsCredits);
-        carriedLosses = new CarriedLosses(shard, members, monitor.exposures);
+        fillHolds = new UnreportedFillHolds(shard, members, monitor.exposures);
         feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, limits, confirmations);
         deferrals = new DenialDeferrals(shard, marks, members, corrector, monitor, termsCredits);
         changeLog = new ChangeLog(shard);
@@ -347,8 +348,14 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             // Only a gateway of release 0.4.0 sent the next two.
             case FillAckDecoder.TEMPLATE_ID ->
                 confirmations.onFillAck(Messages.wrapDecoder(new FillAckDecoder(), buffer, offset));
-            case LossReturnDecoder.TEMPLATE_ID ->
-                carriedLosses.onReturn(Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset));
+            case LossReturnDecoder.TEMPLATE_ID -> {
+                LossReturnDecoder loss = Messages.wrapDecoder(new LossReturnDecoder(), buffer, offset);
+                fillHolds.addHold(loss.member(), loss.contract(), loss.tradeId(), loss.amount());
+            }
+            case RetentionNoticeDecoder.TEMPLATE_ID -> {
+                RetentionNoticeDecoder notice = Messages.wrapDecoder(new RetentionNoticeDecoder(), buffer, offset);
+                fillHolds.addHold(notice.member(), notice.contract(), notice.tradeId(), notice.amount());
+            }
             case RevaluationRequestDecoder.TEMPLATE_ID ->
                 deferrals.onRevaluationRequest(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)
                         .member());
@@ -419,7 +426,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private void publishFills() {
         members.drainChangedMembers(monitor::onMarginChanged);
         termsCredits.updateChangedAccounts();
-        carriedLosses.releaseReportedLosses();
+        fillHolds.releaseReportedFills();
     }
 
     private void onRevalued(LedgerMember member) {
@@ -462,7 +469,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         feeds.writeSnapshot(output);
         confirmations.writeSnapshot(output);
         termsCredits.writeSnapshot(output);
-        carriedLosses.writeSnapshot(output);
+        fillHolds.writeSnapshot(output);
         monitor.unreachableEngines.writeSnapshot(output);
         Snapshots.writeBits(output, monitor.upgradingGateways);
         deferrals.writeSnapshot(output);
@@ -493,7 +500,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         feeds.readSnapshot(input);
         confirmations.readSnapshot(input);
         termsCredits.readSnapshot(input);
-        carriedLosses.readSnapshot(input);
+        fillHolds.readSnapshot(input);
         monitor.unreachableEngines.readSnapshot(input);
         Snapshots.readBits(input, monitor.upgradingGateways);
         deferrals.readSnapshot(input);

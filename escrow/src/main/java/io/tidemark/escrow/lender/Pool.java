@@ -80,6 +80,10 @@ public final class Pool {
         return free;
     }
 
+    public long getHold() {
+        return hold;
+    }
+
     public long getBlocked() {
         return blocked;
     }

@@ -4,16 +4,14 @@ import io.tidemark.gateway.close.CloseReserves;
 import io.tidemark.gateway.close.ReserveNeeds;
 import io.tidemark.gateway.close.SpreadExits;
 import io.tidemark.gateway.credit.CreditCheck;
-import io.tidemark.gateway.credit.EngineChannels;
+import io.tidemark.gateway.credit.FundingProofs;
 import io.tidemark.gateway.order.FurtherLots;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.Order;
-import io.tidemark.gateway.state.Positions;
 import io.tidemark.gateway.state.Request;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.reference.model.MarginMath;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OrderFunding {
     private final Contracts contracts;
-    private final Positions positions;
-    private final EngineChannels engines;
+    private final FundingProofs proofs;
     private final CreditCheck credit;
     private final CloseReserves reserves;
     private final FurtherLots further = new FurtherLots();
     private long nowNs;
 
-    public OrderFunding(
-            Contracts contracts,
-            Positions positions,
-            EngineChannels engines,
-            CreditCheck credit,
-            CloseReserves reserves) {
-        this.positions = positions;
-        this.engines = engines;
+    public OrderFunding(Contracts contracts, FundingProofs proofs, CreditCheck credit, CloseReserves reserves) {
+        this.proofs = proofs;
         this.contracts = contracts;
         this.credit = credit;
         this.reserves = reserves;
@@ -104,13 +95,15 @@ public final class OrderFunding {
         if (outcome == Reason.NONE
                 || outcome == Request.PARKED
                 || !exits.canTakeStep(account)
-                || mayHaveHiddenHedge(account, isBuy)) {
+                || account.fencedOrderCount > 0
+                || proofs.mayHaveHiddenHedge(account, /* isLong= */ !isBuy)) {
             return outcome;
         }
         credit.abandonClaim(request, account);
         long deficit = account.unfundedReserve - account.carriedDeficit;
         // A carried deficit is safe only for the earlier orders, so it counts toward the step.
-        long increase = Math.max(0, request.need - account.getReserve() - deficit);
+        long increase =
+                Math.max(0, request.need - (proofs.isProven(account) ? account.getUsableReserve() : 0) - deficit);
         request.stepDenial = Reason.NONE;
         return switch (exits.addStep(account, contract, /* isLong= */ !isBuy, lots, deficit, increase)) {
             case ADDED -> {
@@ -144,8 +137,8 @@ public final class OrderFunding {
             long cents,
             Reason denial) {
         further.setRequest(request, replaced, lots, lotMargin);
-        // A slice that cannot be used counts as empty, so that no order relies on the excess of a linear reserve.
-        long otherCents = account.hasConfirmedLots && !credit.canFundClose(account) ? Money.MAX_CENTS : cents;
+        // Without a proof the slice counts as empty, so that no order relies on the excess of a linear reserve.
+        long otherCents = account.hasConfirmedLots && !proofs.isProven(account) ? Money.MAX_CENTS : cents;
         request.isBisected = false;
         request.addedReserve = denial == Reason.NONE || !account.hasConfirmedLots
                 ? reserves.computeLinearIncrease(account, further, otherCents)
@@ -156,14 +149,18 @@ public final class OrderFunding {
             request.need = denial == Reason.NONE
                     ? reserves.computeNeed(account, further, ReserveNeeds.NO_LEG)
                     : computeBisectedNeed(request, account);
-            request.addedReserve = reserves.toIncrease(account, further, request.need, otherCents);
+            request.addedReserve = reserves.toIncrease(account, request.need, otherCents);
         }
         boolean isBuy = further.isLong == further.isOpening;
-        if (!further.isOpening
-                && request.addedReserve == 0
-                && !credit.hasIdleFunds(account, 1)
-                && mayHaveHiddenHedge(account, isBuy)) {
-            request.addedReserve = 1;
+        if (!further.isOpening && cents + request.addedReserve == 0 && needsProof(request, account)) {
+            boolean isDenied = denial != Reason.NONE && request.deniedCents <= 1;
+            return isDenied
+                    ? denial
+                    : recordOutcome(
+                            request,
+                            credit.probeFunds(request, account, contracts.getContract(further.contract)),
+                            1,
+                            denial);
         }
         return acquireFunds(
                 request,
@@ -175,6 +172,12 @@ public final class OrderFunding {
                 denial);
     }
 
+    /** Returns whether the close {@link #further} relies on funds that the member has committed earlier, and may no longer have. */
+    private boolean needsProof(Request request, AccountState account) {
+        return ((request.need > 0 && account.getReserve() > 0) || proofs.mayHaveHiddenHedge(account, further.isLong))
+                && !proofs.isProven(account);
+    }
+
     private long computeBisectedNeed(Request request, AccountState account) {
         long need = account.bisectedOrderKey == ReserveNeeds.NO_LEG
                 ? Long.MAX_VALUE
@@ -184,26 +187,6 @@ public final class OrderFunding {
                 : reserves.computeNeed(account, further, ReserveNeeds.FURTHER_LEG);
         request.isBisected = ownNeed < need;
         return Math.min(need, ownNeed);
-    }
-
-    /**
-     * Returns whether a fenced order may have changed a hedge, or an engine whose reports are missing may have opened the other side of a position that a close on the side {@code
-     * isBuy} reduces. The shard then collects the gross margin at the current marks, and a cent from it proves that the member has that.
-     */
-    private boolean mayHaveHiddenHedge(AccountState account, boolean isBuy) {
-        if (account.fencedOrderCount > 0) {
-            return true;
-        }
-        PositionStore opening = positions.getOpeningLots();
-        for (int entry = 0; entry < opening.getEntryCount(account.index); entry++) {
-            long lots = isBuy
-                    ? opening.getEntryLongLots(account.index, entry)
-                    : opening.getEntryShortLots(account.index, entry);
-            if (lots > 0 && !engines.isResponsive(opening.getEntryContract(account.index, entry))) {
-                return true;
-            }
-        }
-        return false;
     }
 
     /** A {@code denial} holds only for the amount that was refused, and for larger ones. {@code lots} count toward the position limits. */
@@ -218,6 +201,10 @@ public final class OrderFunding {
             return denial;
         }
         Reason outcome = credit.acquireCredit(request, account, contracts.getContract(contract), isBuy, lots, cents);
+        return recordOutcome(request, outcome, cents, denial);
+    }
+
+    private static Reason recordOutcome(Request request, Reason outcome, long cents, Reason denial) {
         if (outcome == Request.PARKED) {
             request.stepDenial = denial;
         } else if (outcome != Reason.NONE) {

@@ -3,6 +3,7 @@ package io.tidemark.gateway.close;
 import io.tidemark.escrow.batch.BatchScheduler;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.gateway.credit.EngineChannels;
+import io.tidemark.gateway.credit.FundingProofs;
 import io.tidemark.gateway.order.RelayedCancels;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Cancels closes until an account's close reserve fits a cap. Opening orders are closes here. It visits them from the oldest, and keeps each that fits together with
  * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several steps.
  *
- * <p>No cancel reaches an engine whose marks are stale, and the deficit may end with its return. So the orders there come first and stay,
- * unless a shortfall or an operator's change needs their end. So do those of a fenced epoch, which the engines cancel.
+ * <p>An order of a fenced epoch, or on an engine whose marks are stale, may have filled. So those come first, and count even if they are
+ * cancelled. The next review omits them, so that no order stays only because one of them needs more.
  */
 public final class CloseCancels {
     /** Each visit takes time linear in the portfolio. */
@@ -59,6 +60,7 @@ public final class CloseCancels {
     private final OrderTable orders;
     private final Holder holder;
     private final ReserveNeeds needs;
+    private final FundingProofs proofs;
     private final BatchScheduler pacer;
     private final EngineChannels engines;
     private final RelayedCancels relayedCancels;
@@ -71,6 +73,7 @@ public final class CloseCancels {
             OrderTable orders,
             Holder holder,
             ReserveNeeds needs,
+            FundingProofs proofs,
             BatchScheduler pacer,
             EngineChannels engines,
             RelayedCancels relayedCancels) {
@@ -79,6 +82,7 @@ public final class CloseCancels {
         this.orders = orders;
         this.holder = holder;
         this.needs = needs;
+        this.proofs = proofs;
         this.pacer = pacer;
         this.engines = engines;
     }
@@ -100,6 +104,14 @@ public final class CloseCancels {
             review.keys.forEach(key -> visitClose(review, key));
         } else {
             reviews.add(review);
+        }
+    }
+
+    /** Cancels the closes of {@code account} that may undo a hidden hedge whose gross margin its member lacks. */
+    void cancelBehindHiddenHedge(AccountState account) {
+        if (proofs.hasUnfundedHiddenHedge(account, /* isLong= */ true)
+                || proofs.hasUnfundedHiddenHedge(account, /* isLong= */ false)) {
+            cancelExcess(account, /* maxCents= */ Long.MAX_VALUE, Reason.INSUFFICIENT_FUNDS);
         }
     }
 
@@ -170,8 +182,7 @@ public final class CloseCancels {
         review.keptRetentions = new PositionStore();
         orders.streamOrders(review.account)
                 .filter(Order::isCountedByReserve)
-                .sorted(Comparator.comparing((Order order) -> canCancel(review, order))
-                        .thenComparingLong(order -> order.key))
+                .sorted(Comparator.comparing(this::isReachable).thenComparingLong(order -> order.key))
                 .forEach(order -> review.keys.add(order.key));
     }
 
@@ -183,21 +194,28 @@ public final class CloseCancels {
         }
         addKeptLots(review, order, 1);
         long need = computeKeptNeed(review);
-        if (need > review.maxCents && canCancel(review, order)) {
+        if (need > review.maxCents) {
             addKeptLots(review, order, -1);
-            if (need > computeKeptNeed(review)) {
-                engines.requestRemoval(order, order.epoch == holder.getEpoch() ? review.reason : Reason.GATEWAY_FENCED);
-            } else {
+            boolean raisesNeed = need > computeKeptNeed(review);
+            if (raisesNeed) {
+                requestRemoval(review, order);
+            }
+            if (!raisesNeed || !isReachable(order)) {
                 addKeptLots(review, order, 1);
             }
+        }
+        if (!order.isOpening && !order.isExempt && proofs.hasUnfundedHiddenHedge(review.account, order.isLongSide())) {
+            requestRemoval(review, order);
         }
         return order;
     }
 
-    private boolean canCancel(Review review, Order order) {
-        return review.account.awaitingChangeCount > 0
-                || (order.epoch == holder.getEpoch()
-                        && (review.reason == Reason.SHORTFALL || engines.isResponsive(order.contract)));
+    private void requestRemoval(Review review, Order order) {
+        engines.requestRemoval(order, order.epoch == holder.getEpoch() ? review.reason : Reason.GATEWAY_FENCED);
+    }
+
+    private boolean isReachable(Order order) {
+        return order.epoch == holder.getEpoch() && engines.isResponsive(order.contract);
     }
 
     private long computeKeptNeed(Review review) {

@@ -13,6 +13,7 @@ import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -132,10 +133,10 @@ public final class CloseReserves {
     }
 
     /**
-     * Returns what {@code further} must add for {@code need}. An order that can remove credit also funds what the live orders lack,
+     * Returns what an order must add for {@code need}. An order that can remove credit also funds what the live orders lack,
      * because it may fill in their place.
      */
-    public long toIncrease(AccountState account, FurtherLots further, long need, long otherCents) {
+    public long toIncrease(AccountState account, long need, long otherCents) {
         long increase = Math.max(0, need - account.getUsableReserve());
         if (increase == 0 || increase + otherCents <= getIdleFunds(account)) {
             return increase;
@@ -143,16 +144,8 @@ public final class CloseReserves {
         if (isOutdated(account)) {
             resizeReserve(account, Resize.TIGHT);
         }
-        long addedNeed = Math.max(0, need - account.getReserve() - account.unfundedReserve);
-        if (account.unfundedReserve > 0 && allowsDeficit(account)) {
-            return Math.max(0, need - account.getReserve() - account.unfundedReserve + account.carriedDeficit);
-        }
-        // A deficit that is not due is the slack of a bound, within which this order could raise the true need
-        // unnoticed.
-        boolean hasSlack = account.unfundedReserve > account.carriedDeficit && !account.isDeficitDue;
-        return addedNeed == 0 && !hasSlack && further.replaced == null && needs.computeOwnNeed(account, further) == 0
-                ? 0
-                : Math.max(0, need - account.getUsableReserve());
+        long allowedDeficit = allowsDeficit(account) ? account.unfundedReserve - account.carriedDeficit : 0;
+        return Math.max(0, need - account.getUsableReserve() - allowedDeficit);
     }
 
     /** Follows the failure of a claim. Returns whether the relaxed need lowers the deficit. */
@@ -219,12 +212,13 @@ public final class CloseReserves {
      *
      * @param retainedCents what the shard withholds of the margin that the fill releases
      */
-    public void onFilled(AccountState account, Order order, int lots, long price, long retainedCents) {
+    public void onFilled(AccountState account, Order order, OrderFilledDecoder fill, long retainedCents) {
         if (account.isExitingSpread) {
-            exits.onFilled(account, order, lots, price);
+            exits.onFilled(account, order, fill.quantity(), fill.price());
         }
         if (retainedCents > 0 && order.epoch == holder.getEpoch()) {
             changeReserve(account, /* frozenCents= */ 0, retainedCents);
+            confirmed.announceRetention(account, order.contract, fill.tradeId(), retainedCents);
         }
         if (account.hasConfirmedLots || account.holdsBothSides() || account.hasReserve()) {
             account.hasUnconfirmedLots = true;

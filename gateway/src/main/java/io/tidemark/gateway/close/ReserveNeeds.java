@@ -176,13 +176,6 @@ public final class ReserveNeeds {
         return ranges.computeReserve();
     }
 
-    /** Returns the need of the new order {@code further} without any other order. */
-    long computeOwnNeed(AccountState account, FurtherLots further) {
-        CreditRanges ranges = loadPositions(account);
-        addFurtherLots(ranges, further, /* canRetain= */ true);
-        return ranges.computeReserve();
-    }
-
     /**
      * Returns the <em>relaxed</em> need of the live orders, in which every close retains what it would if it were entered now. It bisects
      * the leg of the order with the largest bound unless the account has a bisected order. It follows {@link #loadPositions}, and visits all orders.

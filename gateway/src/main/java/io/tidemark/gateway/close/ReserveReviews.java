@@ -37,6 +37,7 @@ public final class ReserveReviews {
     private final SampledMargins margins;
     private final CloseReserves reserves;
     private final ReserveClaims claims;
+    private final CloseCancels cancels;
     private final ExemptCloses exemptCloses;
     private final LossHolds lossHolds;
     private final MessageWriter writer;
@@ -60,11 +61,13 @@ public final class ReserveReviews {
             SampledMargins margins,
             CloseReserves reserves,
             ReserveClaims claims,
+            CloseCancels cancels,
             ExemptCloses exemptCloses,
             LossHolds lossHolds,
             MessageWriter writer) {
         this.margins = margins;
         this.claims = claims;
+        this.cancels = cancels;
         this.lossHolds = lossHolds;
         this.exemptCloses = exemptCloses;
         this.accounts = accounts;
@@ -79,6 +82,10 @@ public final class ReserveReviews {
     public void onMarksChanged() {
         margins.onMarksChanged();
         schedulePass(PASS_DELAY_NS);
+    }
+
+    public void onFundingStatus() {
+        schedulePass(EARLY_PASS_DELAY_NS);
     }
 
     /** Follows a part of an operator's change that can raise the need of {@code changedAccounts}. */
@@ -147,6 +154,9 @@ public final class ReserveReviews {
                 reserves.reviewReserve(account);
                 claims.coverDeficit(account);
                 resizeCount++;
+            }
+            if (account.closingLots > 0 && !reserves.getExits().isExempt(account.member)) {
+                cancels.cancelBehindHiddenHedge(account);
             }
         }
     }

@@ -26,21 +26,17 @@ public final class CreditCheck {
     /** Covers the round trip in which a new leader connects to the shards and obtains its leases. */
     public static final long LEASE_WAIT_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(250);
 
-    /** A shard corrects the slices within this time of a new mark. */
-    private static final long MAX_CORRECTION_DELAY_NS = TimeUnit.SECONDS.toNanos(2);
-
     private final Holder holder;
     private final LimitSlices limits;
     private final HeldLeases leases;
 
-    private final SampledMargins margins;
+    private final FundingProofs proofs;
     private final GatewayCounters counters;
     private final BitSet membersInMarginCall = new BitSet();
 
     public CreditCheck(
-            Holder holder, LimitSlices limits, HeldLeases leases, SampledMargins margins, GatewayCounters counters) {
-        this.margins = margins;
-
+            Holder holder, LimitSlices limits, HeldLeases leases, FundingProofs proofs, GatewayCounters counters) {
+        this.proofs = proofs;
         this.holder = holder;
         this.limits = limits;
         this.leases = leases;
@@ -81,7 +77,7 @@ public final class CreditCheck {
             return Reason.MEMBER_POSITION_LIMIT;
         }
         boolean isCoveredClose = !request.isOpening
-                && canFundClose(account)
+                && proofs.isSliceCurrent(account.member)
                 && cents
                         <= request.reservedCents
                                 + account.member.getFundsSlice().getIdle();
@@ -140,11 +136,13 @@ public final class CreditCheck {
         return hasIdleFunds(account, cents) && holder.tryTake(account.member.getFundsSlice(), cents);
     }
 
-    /** A member must be able to close while its shard is stopped, so its slice needs no lease unless a mark may have devalued it since. */
-    public boolean canFundClose(AccountState account) {
-        return leases.isHeld(account.member.shard)
-                || margins.areMarksConstantSince(
-                        leases.getGrantRequestNs(account.member.shard) - MAX_CORRECTION_DELAY_NS);
+    /** Like {@link #acquireCredit}, for a cent that is released at once. A shard lends it only if the member's commitments are funded. */
+    public Reason probeFunds(Request request, AccountState account, Contract contract) {
+        Reason outcome = acquireCredit(request, account, contract, /* isLong= */ false, /* lots= */ 0, /* cents= */ 1);
+        if (outcome == Reason.NONE) {
+            holder.unreserveCredit(account.member.getFundsSlice(), 1);
+        }
+        return outcome;
     }
 
     public boolean holdsLeases(AccountState account) {

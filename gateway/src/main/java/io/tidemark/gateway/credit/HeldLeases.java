@@ -3,6 +3,7 @@ package io.tidemark.gateway.credit;
 import io.tidemark.escrow.policy.LeaseTerms;
 import io.tidemark.escrow.policy.Uptime;
 import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.admin.LedgerRequest;
@@ -101,8 +102,12 @@ public final class HeldLeases {
     /** Returns whether the leases of the account's member and group are held. */
     boolean areHeld(AccountState account) {
         return isHeld(account.member.shard)
-                && !suspendedMembers.get(account.member.index)
+                && !isSuspended(account.member)
                 && (!account.hasGroup() || isHeld(account.groupShard));
+    }
+
+    boolean isSuspended(GatewayMember member) {
+        return suspendedMembers.get(member.index);
     }
 
     boolean isHeld(int shard) {

@@ -34,7 +34,7 @@ public final class SampledMargins {
     /** By contract, the mark of the latest sample. */
     private long[] marks = {};
 
-    private long markChangeNs = Long.MIN_VALUE;
+    private long changeTimeNs = Long.MIN_VALUE;
     private long version;
     private int staleCount;
     private boolean hasNewMarks;
@@ -91,17 +91,21 @@ public final class SampledMargins {
         return staleCount;
     }
 
-    /** Returns whether all marks are current, and no sample has found a change of one at or after {@code timeNs}. */
-    boolean areMarksConstantSince(long timeNs) {
-        if (hasNewMarks && markChangeNs < timeNs) {
+    /** Returns whether all marks are current, and neither a mark nor a margin rate has changed at or after {@code timeNs}. */
+    boolean areConstantSince(long timeNs) {
+        if (hasNewMarks && changeTimeNs < timeNs) {
             sampleMarks();
         }
         sampleMarksIfDue();
-        return staleCount == 0 && markChangeNs < timeNs;
+        return staleCount == 0 && changeTimeNs < timeNs;
     }
 
     public void onMarksChanged() {
         hasNewMarks = true;
+    }
+
+    public void onMarginTermsChange() {
+        changeTimeNs = nowNs;
     }
 
     /** Stale marks may be current again. */
@@ -145,7 +149,7 @@ public final class SampledMargins {
         staleCount = 0;
         for (int contract = 0; contract < marks.length; contract++) {
             long mark = contracts.getMark(contract);
-            markChangeNs = mark == marks[contract] ? markChangeNs : nowNs;
+            changeTimeNs = mark == marks[contract] ? changeTimeNs : nowNs;
             marks[contract] = mark;
             if (terms.isExpired(contract) || engines.isResponsive(contract)) {
                 hasChanged |= ranges.setPrices(contract, mark, mark);
@@ -170,7 +174,7 @@ public final class SampledMargins {
         ranges.writeTo(output);
         bounds.writeSnapshot(output);
         Snapshots.writeLongs(output, marks);
-        Snapshots.writeLongs(output, markChangeNs, version, periodicSampleNs, earliestSampleNs);
+        Snapshots.writeLongs(output, changeTimeNs, version, periodicSampleNs, earliestSampleNs);
         output.writeInt(staleCount);
         output.writeBoolean(hasNewMarks);
     }
@@ -180,7 +184,7 @@ public final class SampledMargins {
         ranges.readFrom(input);
         bounds.readSnapshot(input);
         Snapshots.readLongs(input, marks);
-        markChangeNs = input.readLong();
+        changeTimeNs = input.readLong();
         version = input.readLong();
         periodicSampleNs = input.readLong();
         earliestSampleNs = input.readLong();

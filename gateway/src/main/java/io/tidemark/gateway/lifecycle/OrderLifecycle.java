@@ -265,7 +265,7 @@ public final class OrderLifecycle {
         positions.applyFill(order, lots);
         account.member.lastTradeIds[engine] = fill.tradeId();
         positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
-        reserves.onFilled(account, order, lots, fill.price(), /* retainedCents= */ Math.max(0, -restCents));
+        reserves.onFilled(account, order, fill, /* retainedCents= */ Math.max(0, -restCents));
         releaseExcess(order, account);
         if (!order.isOpening) {
             releaseLimits(order, account, order.isLongSide(), lots);

@@ -9,6 +9,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.PositionConfirmationEncoder;
+import io.tidemark.protocol.wire.RetentionNoticeEncoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
 import java.io.DataInput;
@@ -31,6 +32,7 @@ public final class ConfirmedPositions {
     private final AccountStates accounts;
     private final Positions positions;
     private final FixedMessage<PositionConfirmationEncoder> message;
+    private final FixedMessage<RetentionNoticeEncoder> notice;
     private final PositionStore scratch = new PositionStore();
     private final PositionStore.SideVisitor scratchRemover =
             (contract, isLong, lots) -> scratch.addLots(TARGET_ACCOUNT, contract, isLong, -lots);
@@ -47,6 +49,7 @@ public final class ConfirmedPositions {
         this.accounts = accounts;
         this.positions = positions;
         message = new FixedMessage<>(new PositionConfirmationEncoder(), sink);
+        notice = new FixedMessage<>(new RetentionNoticeEncoder(), sink);
         for (AccountState account : accounts.getAccounts()) {
             selectHeldLots(account, terms);
             storeSelectedLots(account);
@@ -61,6 +64,16 @@ public final class ConfirmedPositions {
     public void clearLots(AccountState account) {
         scratch.copyAccount(scratch, EMPTY_ACCOUNT, TARGET_ACCOUNT);
         storeSelectedLots(account);
+    }
+
+    /** Must precede the confirmation of the trade, which releases {@code cents} and may overtake the report that adds them. */
+    public void announceRetention(AccountState account, int contract, long tradeId, long cents) {
+        notice.getEncoder()
+                .tradeId(tradeId)
+                .amount(cents)
+                .member(account.member.index)
+                .contract(contract);
+        notice.sendTo(layout.getShardGroup(account.member.shard));
     }
 
     public void beginConfirmation(AccountState account, int epoch) {

@@ -36,6 +36,7 @@ public final class FundsMonitor {
     private final RevaluationScheduler corrector;
     private final GrantedLeases leases;
     private final FeedMonitor feeds;
+    private final FundingStatuses fundingStatuses;
     public final ReportedExposures exposures;
     public final UnreachableEngines unreachableEngines;
 
@@ -80,6 +81,7 @@ public final class FundsMonitor {
         this.corrector = corrector;
         this.leases = leases;
         this.feeds = feeds;
+        fundingStatuses = new FundingStatuses(shard);
         exposures = new ReportedExposures(shard);
         unreachableEngines = new UnreachableEngines(shard, members);
     }
@@ -94,7 +96,6 @@ public final class FundsMonitor {
     public void onMarginChanged(LedgerMember member) {
         shard.lender.setTargets(shard.getFundsPool(member), member.getTargetEquity(), Math.max(0, sumMargin(member)));
         updateHold(member);
-        membersToReview.set(member.index);
     }
 
     void requireMarginCallReview(LedgerMember member) {
@@ -192,9 +193,11 @@ public final class FundsMonitor {
             reviewMarginCall(member);
             reviewShortfall(member, termsCredits);
             updateUnconfirmedCredit(member);
+            boolean isUnproven = reviewFunding(member);
             membersToReview.set(
                     index,
-                    unpolledMarginCalls.containsKey(index)
+                    isUnproven
+                            || unpolledMarginCalls.containsKey(index)
                             || unconfirmedMarginCalls.containsKey(index)
                             || shortfalls.containsKey(index));
         }
@@ -229,6 +232,7 @@ public final class FundsMonitor {
         });
         writeLongsByIndex(output, earlierMarginRates);
         writeLongsByIndex(output, unpolledMarginCalls);
+        fundingStatuses.writeSnapshot(output);
     }
 
     private static void writeLongsByIndex(DataOutput output, Map<Integer, Long> values) throws IOException {
@@ -248,6 +252,7 @@ public final class FundsMonitor {
                 () -> getOrAddShortfall(members.getMember(input.readInt())).readSnapshot(input));
         Snapshots.readEach(input, () -> earlierMarginRates.put(input.readInt(), input.readLong()));
         Snapshots.readEach(input, () -> unpolledMarginCalls.put(input.readInt(), input.readLong()));
+        fundingStatuses.readSnapshot(input);
     }
 
     /**
@@ -259,6 +264,7 @@ public final class FundsMonitor {
                 ? member.getTargetEquity() - member.getTargetEquityAfter(computeStaleLoss(member))
                 : 0;
         shard.lender.setHold(shard.getFundsPool(member), Math.max(member.withdrawalHold, staleHold));
+        membersToReview.set(member.index);
     }
 
     private long computeStaleLoss(LedgerMember member) {
@@ -318,6 +324,19 @@ public final class FundsMonitor {
         return (unconfirmedMarginCalls.containsKey(member.index) || requireCurrentMarks(member, fillTimeNs))
                 && corrector.requireVersion(
                         member, unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion()));
+    }
+
+    /** Returns whether the member's funding is unproven. Credit that only awaits a gateway's first confirmation after an upgrade cancels nothing. */
+    private boolean reviewFunding(LedgerMember member) {
+        Pool pool = shard.getFundsPool(member);
+        boolean isUnproven = pool.getDeficit() > 0 || (feeds.hasStaleFeed() && pool.getFree() < pool.getHold());
+        boolean isUnfunded = isUnproven
+                && exceedsEquity(member)
+                && members.getHedgeCredits().listUnconfirmedAccounts(member).stream()
+                        .noneMatch(credit ->
+                                upgradingGateways.get(shard.getReferenceData().getAccountGateway(credit.account)));
+        fundingStatuses.publishStatus(member.index, isUnfunded, isUnproven);
+        return isUnproven;
     }
 
     private void reviewShortfall(LedgerMember member, TermsCredits termsCredits) {

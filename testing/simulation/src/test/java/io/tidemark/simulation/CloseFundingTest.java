@@ -331,19 +331,18 @@ class CloseFundingTest {
         }
 
         @Test
-        void neitherAWithdrawalNorALaterCloseUsesTheMarginOfAnUnconfirmedHedge() {
+        void marginOfAnUnconfirmedHedgeFundsItsCloseButNoWithdrawal() {
             completeHedgeUnseenByGateway();
             assertResponse(createBuy(1, 99, "100"), Reason.CREDIT_UNAVAILABLE);
             Call withdrawal = exchange.sendRequest(createWithdrawal("9999"));
             runForMs(1_000);
 
-            assertThat(exchange.executeRequest(createClose(X1, Side.SELL, 50, "101")))
-                    .isIn(Reason.INSUFFICIENT_FUNDS, Reason.CREDIT_UNAVAILABLE);
+            assertResponse(createClose(X1, Side.SELL, 50, "101"), Reason.NONE);
             assertThat(exchange.getLedgerFunds(MEMBER).cash()).isEqualTo(10_000_00);
             healFaults();
 
             assertThat(withdrawal.getReason()).isEqualTo(Reason.INSUFFICIENT_FUNDS);
-            assertWithdrawable("10000");
+            assertFunds("10000", "0");
         }
 
         @Test
@@ -472,10 +471,6 @@ class CloseFundingTest {
         }
 
         @Test
-        @ExpectedToFail(
-                value =
-                        "B560: a resting close stays although its member lacks the margin of a hedge that its gateway does not know",
-                withExceptions = AssertionError.class)
         void restingCloseOfAHedgeEndsIfItsGrossMarginIsNotFunded() {
             var restingClose = createClose(X1, Side.SELL, 40, "101");
             assertSucceeds(restingClose);
@@ -500,7 +495,7 @@ class CloseFundingTest {
         }
 
         @Test
-        void missingFillStopsOnlyNewClosesUntilItIsConfirmed() {
+        void missingFillStopsClosesOnlyWhileTheGrossMarginIsNotFunded() {
             exchange.enableSnapshotChecks();
             var restingClose = createClose(X1, Side.SELL, 10, "150");
             assertSucceeds(restingClose);
@@ -512,7 +507,7 @@ class CloseFundingTest {
 
             assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.INSUFFICIENT_FUNDS);
             healFaults();
-            assertThat(describeEvents(restingClose)).containsExactly("accepted 10");
+            assertThat(describeEvents(restingClose)).containsExactly("accepted 10", "cancelled 10 insufficient_funds");
             assertResponse(createClose(X1, Side.SELL, 1, "150"), Reason.NONE);
         }
 

@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -76,6 +77,27 @@ class DisconnectedHedgeTest {
 
         @Test
         void closeDoesNotUndoAHedgeThatOnlyTheShardKnows() {
+            withdrawCreditOfHiddenHedge();
+
+            assertResponse(createClose(X1, Side.SELL, 10, "100"), Reason.INSUFFICIENT_FUNDS);
+        }
+
+        /** B780. */
+        @Test
+        void centThatProvesTheGrossMarginIsNotFrozen() {
+            withdrawCreditOfHiddenHedge();
+            assertResponse(createDeposit("2000.01"), Reason.NONE);
+
+            assertResponse(createClose(X1, Side.SELL, 10, "100"), Reason.NONE);
+
+            assertThat(exchange.getEvents())
+                    .last()
+                    .extracting(AuditedEvent::amount)
+                    .isEqualTo(0L);
+            assertThat(exchange.getGateway(0).getCloseReserve(0)).isZero();
+        }
+
+        private void withdrawCreditOfHiddenHedge() {
             assertSucceeds(createOrder(0, X2, Side.SELL, Effect.OPEN, 10, "100"));
             exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
             assertResponse(createCounterOrder(X2, Side.BUY, 10, "100"), Reason.NONE);
@@ -85,8 +107,6 @@ class DisconnectedHedgeTest {
             exchange.getCluster().healFaults();
             exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
             runForMs(3_000);
-
-            assertResponse(createClose(X1, Side.SELL, 10, "100"), Reason.INSUFFICIENT_FUNDS);
         }
     }
 }

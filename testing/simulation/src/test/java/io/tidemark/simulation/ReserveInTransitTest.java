@@ -56,8 +56,10 @@ class ReserveInTransitTest {
 
         void fillOrder(SimulatedRequest.NewOrder order, long lots, String price) {
             Side side = order.side() == Side.BUY ? Side.SELL : Side.BUY;
-            assertResponse(createOrder(COUNTERPARTY, order.contract(), side, Effect.OPEN, lots, price), Reason.NONE);
+            var counterOrder = createOrder(COUNTERPARTY, order.contract(), side, Effect.OPEN, lots, price);
+            assertResponse(counterOrder, Reason.NONE);
             runForMs(20);
+            assertThat(describeEvents(counterOrder)).endsWith("filled " + lots);
         }
 
         /** Buys Z in {@code account}, ten lots at a time, until an order is rejected. */
@@ -180,7 +182,7 @@ class ReserveInTransitTest {
     @Nested
     class PartialFillAtAStaleMark extends SecondShardTest {
         PartialFillAtAStaleMark() {
-            super("70000", positions -> positions.add(0, X1, 1_200, 0).add(0, X2, 0, 1_000));
+            super("90000", positions -> positions.add(0, X1, 1_200, 0).add(0, X2, 0, 1_000));
         }
 
         @ParameterizedTest
@@ -206,7 +208,7 @@ class ReserveInTransitTest {
     @Nested
     class PartialFillOfABalancedHedge extends SecondShardTest {
         PartialFillOfABalancedHedge() {
-            super("20000", positions -> positions.add(0, X1, 1_000, 0).add(0, X2, 0, 1_000));
+            super("26000", positions -> positions.add(0, X1, 1_000, 0).add(0, X2, 0, 1_000));
         }
 
         @ParameterizedTest
@@ -274,19 +276,24 @@ class ReserveInTransitTest {
             assertNoMarginCall();
         }
 
-        /** B673. */
+        /** B673. The gateway cancels the close, but cannot know whether it has filled. */
         @ParameterizedTest
         @ValueSource(booleans = {false, true})
         void holdOutlastsAFurtherDeficit(boolean isLinkBlocked) {
             runForMs(3_500);
+            long holdCents = exchange.getLedgerFunds(HEDGED_MEMBER).blocked();
             if (isLinkBlocked) {
                 exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
             }
             runForMs(3_500);
 
-            fillOrder(close, 500, "100");
+            assertThat(exchange.getLedgerFunds(HEDGED_MEMBER).blocked())
+                    .isPositive()
+                    .isGreaterThanOrEqualTo(holdCents);
+            if (!isLinkBlocked) {
+                fillOrder(close, 500, "100");
+            }
             spendFunds(1);
-
             assertNoMarginCall();
         }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seeds that reach rare cases. A change of the messages or of the workload can make a seed reach another. */
 class HedgeRunTest {
@@ -20,17 +19,8 @@ class HedgeRunTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "B622: a close shares an earlier order's reserve although a loss that the shard lacks has used those funds",
-            withExceptions = AssertionError.class)
     void closeReusesNoReserveThatAnUnreportedLossHasUsed() {
         assertThat(runSeed(7_003_430)).isPositive();
-    }
-
-    @Test
-    void markBeyondTheLimitsBindsWhileItsOwnerIsCutOffFromTheShard() {
-        assertThat(runSeed(7_000_860)).isPositive();
     }
 
     private static long runSeed(long seed) {

@@ -112,6 +112,8 @@ final class ReserveSections {
         writeCloseCancels(getField(gateway, "closeCancels", CloseCancels.class), output);
         writeReviews(getField(gateway, "reserveReviews", ReserveReviews.class), output);
         output.writeBoolean(/* isUpgradePending */ true);
+        Snapshots.writeBits(output, /* unfundedMembers */ new BitSet());
+        Snapshots.writeBits(output, /* unprovenMembers */ new BitSet());
     }
 
     private static void writeMargins(ReferenceData data, DataOutput output) throws IOException {
@@ -123,7 +125,7 @@ final class ReserveSections {
             output.writeLong(data.getContract(contract).upperLimit());
         }
         Snapshots.writeLongs(output, /* marks */ new long[data.getContractCount()]);
-        Snapshots.writeLongs(output, /* markChangeNs, version, periodicSampleNs, earliestSampleNs */ new long[4]);
+        Snapshots.writeLongs(output, /* changeTimeNs, version, periodicSampleNs, earliestSampleNs */ new long[4]);
         output.writeInt(/* staleCount */ 0);
         output.writeBoolean(/* hasNewMarks */ false);
     }

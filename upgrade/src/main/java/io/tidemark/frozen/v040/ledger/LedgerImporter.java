@@ -6,6 +6,7 @@ import io.tidemark.frozen.v040.ledger.command.CommandAssembler;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -27,6 +28,8 @@ public final class LedgerImporter {
         getField(ledger, "stepPermits", GrantedStepPermits.class).writeSnapshot(output);
         getField(ledger, "monitor", FundsMonitor.class).writeSnapshot(output);
         output.writeInt(/* unpolledMarginCalls */ 0);
+        Snapshots.writeBits(output, /* unfundedMembers */ new BitSet());
+        Snapshots.writeBits(output, /* unprovenMembers */ new BitSet());
         MarkSections.writeFeeds(ledger, output);
         closeSections.writeCredits(output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
