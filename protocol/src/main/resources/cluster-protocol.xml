@@ -20,7 +20,7 @@
     <field name="gatewayQuantity" id="11" type="int32" sinceVersion="2" description="The order's first lots, which the gateway's limit slices cover. The engine's cover the rest. Null means all"/>
     <field name="refusal" id="12" type="Reason" sinceVersion="2" description="Unless NONE, the order has no funds, and ends for this reason or for a limit that it exceeds"/>
     <field name="cancelOnDisconnect" id="13" type="Flag" sinceVersion="2"/>
-    <field name="reservableRequestId" id="14" type="int64" sinceVersion="3" description="If a LotsReserved would accept the order, the id of its request. Otherwise 0"/>
+    <field name="reservableRequestId" id="14" type="int64" sinceVersion="3" description="If a LotsReserved would accept the order, the id of its request. For an order of the desk, its negative id. Otherwise 0"/>
   </sbe:message>
 
   <!-- Gateway to engine. Ignored if the order has ended, because its final report is already in the channel. -->
@@ -104,6 +104,7 @@
     <field name="wallTimeUs" id="11" type="int64" sinceVersion="2" description="The engine's time of the match"/>
     <field name="engineQuantity" id="12" type="int32" sinceVersion="2" description="The lots that the engine's limit slices covered. Null means none"/>
     <field name="uncollectedFreeze" id="13" type="int64" sinceVersion="4" description="As in OrderFilled"/>
+        <field name="reason" id="14" type="Reason" sinceVersion="5" description="NONE, or the kind of the desk's order. TRADE_BUSTED has the id of the busted trade, and opens lots that no loan covers"/>
   </sbe:message>
 
   <!-- Gateway to the shard of the account's member: lots of the OrderFilled messages of version 4 or later that it has
@@ -707,7 +708,55 @@
     </group>
   </sbe:message>
 
-  <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
+  <!-- Shard 0 to the contract's engine: a trade between two accounts off the book, or the liquidation of one. -->
+    <sbe:message name="PositionCorrection" id="660" sinceVersion="5">
+        <field name="changeNumber" id="1" type="int64"/>
+        <field name="price" id="2" type="int64" description="The null price for a liquidation at the market"/>
+        <field name="bustedTradeId" id="3" type="int64"/>
+        <field name="contract" id="4" type="int32"/>
+        <field name="quantity" id="5" type="int32"/>
+        <field name="buyer" id="6" type="int32" description="An account, or -1"/>
+        <field name="seller" id="7" type="int32" description="An account, or -1"/>
+        <field name="buyerEffect" id="8" type="Effect"/>
+        <field name="sellerEffect" id="9" type="Effect"/>
+        <field name="kind" id="10" type="Reason"/>
+        <data name="groups" id="11" type="Bytes" description="A little-endian bit set of the receivers of the CorrectionEnd"/>
+    </sbe:message>
+
+    <!-- Engine to gateway: enter this order for a PositionCorrection. The response is a PlaceOrder or a DeskOrderRefusal. -->
+    <sbe:message name="DeskOrder" id="661" sinceVersion="5">
+        <field name="orderId" id="1" type="int64"/>
+        <field name="price" id="2" type="int64"/>
+        <field name="account" id="3" type="int32"/>
+        <field name="contract" id="4" type="int32"/>
+        <field name="quantity" id="5" type="int32"/>
+        <field name="side" id="6" type="Side"/>
+        <field name="effect" id="7" type="Effect" description="With AUTO, the order of a bust closes only as many lots as the account holds"/>
+    </sbe:message>
+
+    <sbe:message name="DeskOrderRefusal" id="662" sinceVersion="5">
+        <field name="orderId" id="1" type="int64"/>
+        <field name="reason" id="2" type="Reason"/>
+    </sbe:message>
+
+    <!-- Engine to the accounts' gateways and shards, behind the fills of a PositionCorrection. Each sends shard 0 a ChangeAck. -->
+    <sbe:message name="CorrectionEnd" id="663" sinceVersion="5">
+        <field name="changeNumber" id="1" type="int64"/>
+        <field name="contract" id="2" type="int32"/>
+        <field name="longAccount" id="3" type="int32" description="The account whose long lots may now exceed a limit, or -1"/>
+        <field name="shortAccount" id="4" type="int32" description="The same for short lots"/>
+    </sbe:message>
+
+    <!-- Engine to shard 0: the outcome of a PositionCorrection. Without a filled lot, no CorrectionEnd is sent. -->
+    <sbe:message name="CorrectionResult" id="664" sinceVersion="5">
+        <field name="changeNumber" id="1" type="int64"/>
+        <field name="tradeId" id="2" type="int64" description="Of a trade off the book, or 0"/>
+        <field name="filledQuantity" id="3" type="int32"/>
+        <field name="account" id="4" type="int32" description="Whose order has failed, or -1"/>
+        <field name="reason" id="5" type="Reason" description="Why that order has failed, or NONE"/>
+    </sbe:message>
+
+    <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>
     <field name="sourceNode" id="2" type="int32"/>

@@ -586,6 +586,71 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /accounts/{account}/liquidations:
+    post:
+      operationId: liquidatePosition
+      summary: Send an immediate-or-cancel close that passes a kill switch. Without a price it is a market order
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/pathAccount'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/Liquidation' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /trade-busts:
+    post:
+      operationId: bustTrade
+      summary: Reverse a trade of the current trading day on both sides
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/TradeBust' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /trades:
+    post:
+      operationId: enterTrade
+      summary: Book a trade off the book. An effect is auto by default
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/EnteredTrade' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /position-transfers:
+    post:
+      operationId: transferPosition
+      summary: Move lots between accounts, by default at the mark
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/PositionTransfer' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /price-limits:
     post:
       operationId: setPriceLimits
@@ -774,6 +839,7 @@ components:
   securitySchemes:
     token: { type: http, scheme: bearer }
   parameters:
+    pathAccount: { name: account, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
     member: { name: member, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
     contract: { name: contract, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
     product: { name: product, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
@@ -1156,6 +1222,7 @@ components:
         effect: { type: string, enum: [open, close] }
         quantity: { type: integer, format: int64 }
         price: { $ref: '#/components/schemas/Decimal' }
+        correction: { type: string, enum: [liquidation, trade_busted, trade_entered, position_transferred] }
     AppliedTransfer:
       type: object
       additionalProperties: false
@@ -1400,6 +1467,44 @@ components:
       required: [calendar_charge]
       properties:
         calendar_charge: { $ref: '#/components/schemas/Decimal' }
+    Liquidation:
+      type: object
+      additionalProperties: false
+      required: [contract, side, quantity]
+      properties:
+        contract: { $ref: '#/components/schemas/Name' }
+        side: { type: string, enum: [buy, sell] }
+        quantity: { type: integer, format: int64 }
+        price: { $ref: '#/components/schemas/Decimal' }
+    TradeBust:
+      type: object
+      additionalProperties: false
+      required: [trade_id]
+      properties:
+        trade_id: { type: integer, format: int64 }
+    EnteredTrade:
+      type: object
+      additionalProperties: false
+      required: [contract, quantity, price, buyer, seller]
+      properties:
+        contract: { $ref: '#/components/schemas/Name' }
+        quantity: { type: integer, format: int64 }
+        price: { $ref: '#/components/schemas/Decimal' }
+        buyer: { $ref: '#/components/schemas/Name' }
+        seller: { $ref: '#/components/schemas/Name' }
+        buyer_effect: { type: [string, 'null'], enum: [open, close, auto, null] }
+        seller_effect: { type: [string, 'null'], enum: [open, close, auto, null] }
+    PositionTransfer:
+      type: object
+      additionalProperties: false
+      required: [from_account, to_account, contract, long_side, quantity]
+      properties:
+        from_account: { $ref: '#/components/schemas/Name' }
+        to_account: { $ref: '#/components/schemas/Name' }
+        contract: { $ref: '#/components/schemas/Name' }
+        long_side: { type: boolean }
+        quantity: { type: integer, format: int64 }
+        price: { $ref: '#/components/schemas/Decimal' }
     PriceLimits:
       type: object
       additionalProperties: false

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param amount the margin now frozen (accepted, replaced), collected (filled) or released (cancelled)
  * @param tradeId of a fill, and the same on both sides. The fill that closes a position at an expiry has the trade id 0, the order id 0
  *     and the reason {@code EXPIRED}. In a rejection, see {@link #findHighestOrderId}
- * @param reason why a request was rejected or an order cancelled, otherwise {@code NONE}
+ * @param reason why a request was rejected or an order cancelled, or which correction of the desk caused a fill. Otherwise {@code NONE}.
+ *     A fill with {@code TRADE_BUSTED} reverses the trade whose id it has
  */
 public record OrderEvent(
         EventType type,

@@ -31,6 +31,9 @@ public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) 
         KILL_SWITCH,
         /** Goes straight to the member's shard, and never during a settlement, whose gains the operator has not seen. */
         GAIN_RELEASE,
+        /** Goes only to the engine of its stage. The stage's other groups acknowledge when that engine's fills have reached them. */
+        POSITION,
+
         /** Goes like {@code SETTING}, to the engines of the contracts and to their owners. A mark beyond the limits also goes to all shards and gateways. */
         MARK,
         /** Goes to all shards, and then to the gateways and the engine that asked for it. It waits for a settlement, which resets the bounds. */

@@ -67,6 +67,8 @@ public final class CommandDescriptions {
             return describeListings(listings);
         } else if (command instanceof Command.HedgeCommand change) {
             return HedgeUpdates.describeCommand(change);
+        } else if (command instanceof Command.PositionCommand correction) {
+            return PositionPlanner.describeCommand(correction);
         } else if (command instanceof Command.AddMember addition) {
             return "Add member " + formatName(addition.member());
         } else if (command instanceof Command.SetMemberToken token) {

@@ -80,6 +80,9 @@ public final class CommandPlanner {
             return planUpdates(ListingUpdates.createListings(listings, settings.getReferenceData()));
         } else if (command instanceof Command.HedgeCommand change) {
             return planUpdates(List.of(HedgeUpdates.createUpdate(change, settings.getReferenceData())));
+        } else if (command instanceof Command.PositionCommand correction) {
+            return new PositionPlanner(layout, settings.getReferenceData())
+                    .createPlan(correction, tradingDay.getAsInt(), marks);
         } else if (command instanceof Command.AddMember addition) {
             byte[] token = encodeToken(settings.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);

@@ -168,6 +168,7 @@ public final class RecentDecisions {
                 || command instanceof Command.SetPriceLimits
                 || command instanceof Command.SetCloseExemption
                 || command instanceof Command.ReleaseGains
+                || command instanceof Command.PositionCommand
                 || command instanceof Command.Settle;
     }
 

@@ -6,11 +6,13 @@ import io.tidemark.engine.book.BookOrderPool;
 import io.tidemark.engine.book.BookOrderPrefetcher;
 import io.tidemark.engine.book.BookOrderTable;
 import io.tidemark.engine.book.Books;
+import io.tidemark.engine.book.DeskOrders;
 import io.tidemark.engine.book.SelectedOrders;
 import io.tidemark.engine.cancel.BulkCancels;
 import io.tidemark.engine.cancel.DirectCancels;
 import io.tidemark.engine.cancel.EarlyCancels;
 import io.tidemark.engine.cancel.LimitCancels;
+import io.tidemark.engine.correction.Corrections;
 import io.tidemark.engine.feed.EngineListener;
 import io.tidemark.engine.feed.EngineMarks;
 import io.tidemark.engine.feed.MarkRequests;
@@ -42,6 +44,7 @@ import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.admin.TokenRegistry;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -52,6 +55,7 @@ import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.DenialDecoder;
+import io.tidemark.protocol.wire.DeskOrderRefusalDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectDecoder;
 import io.tidemark.protocol.wire.FenceDecoder;
@@ -63,6 +67,7 @@ import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
+import io.tidemark.protocol.wire.PositionCorrectionDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
@@ -96,6 +101,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -125,6 +131,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final LimitCancels limitCancels;
     private final DayCloser dayCloser;
     private final DirectCancels directCancels;
+    private final DeskOrders deskOrders;
+    private final Corrections corrections;
     private final MarkRequests requests;
     private final int[] firstUnfencedEpoch;
     private final Uptime uptime = new Uptime();
@@ -156,6 +164,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         var books = new Books(pool, exchange.referenceData().getContractCount());
         prefetcher = new BookOrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);
+        deskOrders = new DeskOrders(pool);
         var deferredOrders = new DeferredOrders(settings, pool);
         lots = new EngineLots(
                 settings, pool, deferredOrders, holder, new DemandReporter(layout, opening, holder, outbox));
@@ -180,6 +189,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 new WaitingOrders(pool),
                 new HeldOrders(pool),
                 deferredOrders,
+                deskOrders,
                 selected,
                 pacer,
                 holder,
@@ -189,8 +199,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 suspendedContracts);
         holder.setDeadlineExtender(claimId -> claimId < 0 ? 0 : matcher.extendDeadline(Math.toIntExact(claimId)));
         limitCheck = new LimitCheck(lots, deferredOrders, holder, matcher, reporter);
+        corrections = new Corrections(
+                layout, settings, deskOrders, matcher, limitCheck, reporter, suspendedContracts, outbox);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
-        limitCancels = new LimitCancels(settings, pool, orders, selected, matcher, pacer, writer);
+        limitCancels = new LimitCancels(settings, pool, orders, deskOrders, selected, matcher, pacer, writer);
         dayCloser = new DayCloser(
                 index, layout.gatewayCount(), settings, cancels, marks, reporter, suspendedContracts, outbox);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
@@ -217,6 +229,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     /** Returns what the opening orders hold of the limits. */
     public List<OrderLots> listOrderLots() {
         return orders.selectOrders(order -> true).stream().map(lots::copyLots).toList();
+    }
+
+    /** Returns the {@linkplain DeskOrderIds#getKind(long) kind} of a live order. */
+    public Reason getOrderKind(int gateway, long orderKey) {
+        return deskOrders.getKind(Objects.requireNonNull(orders.findOrder(gateway, orderKey)));
     }
 
     public List<LotReservation> listReservations() {
@@ -260,6 +277,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         holder.beginEntry(logTimeNs);
         pacer.beginEntry(logTimeNs);
         lots.beginEntry(logTimeNs);
+        corrections.beginEntry(logTimeNs);
         reporter.beginEntry(wallTimeUs);
         marks.beginEntry(logTimeNs, wallTimeUs);
     }
@@ -340,6 +358,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 onRelayedCancel(sourceGroup, Messages.wrapDecoder(new RelayedCancelDecoder(), buffer, offset));
             case WorkingLotsCapDecoder.TEMPLATE_ID ->
                 limitCancels.onCap(sourceGroup, Messages.wrapDecoder(new WorkingLotsCapDecoder(), buffer, offset));
+            case PositionCorrectionDecoder.TEMPLATE_ID -> corrections.onCorrection(buffer, offset);
+            case DeskOrderRefusalDecoder.TEMPLATE_ID ->
+                corrections.onRefusal(Messages.wrapDecoder(new DeskOrderRefusalDecoder(), buffer, offset));
             case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
             case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
                 enableCancelOnDisconnect(
@@ -377,13 +398,13 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         }
         do {
             holder.endEntry();
-        } while (matcher.resumeDeferredOrders());
+        } while (matcher.resumeDeferredOrders() || corrections.advanceCorrections());
         marks.endEntry();
     }
 
     @Override
     public long getNextDeadlineNs() {
-        long stepNs = hasStepWork() ? pacer.getNextStepNs() : NO_DEADLINE;
+        long stepNs = Math.min(hasStepWork() ? pacer.getNextStepNs() : NO_DEADLINE, corrections.getNextDeadlineNs());
         return Math.min(stepNs, Math.min(holder.getNextDeadlineNs(), marks.getNextDeadlineNs()));
     }
 
@@ -409,6 +430,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         reservations.writeSnapshot(output);
         earlyCancels.writeSnapshot(output);
         limitCancels.writeSnapshot(output);
+        corrections.writeSnapshot(output);
     }
 
     @Override
@@ -434,6 +456,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         reservations.readSnapshot(input);
         earlyCancels.readSnapshot(input);
         limitCancels.readSnapshot(input);
+        corrections.readSnapshot(input, orders);
     }
 
     @Override
@@ -501,9 +524,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case TokenStatusDecoder.TEMPLATE_ID ->
                 settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
             case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
-            case CloseDayDecoder.TEMPLATE_ID ->
+            case CloseDayDecoder.TEMPLATE_ID -> {
+                corrections.expireCorrections();
                 dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
                         .tradingDay());
+            }
             case DayClosedDecoder.TEMPLATE_ID ->
                 dayCloser.onGatewayClosed(
                         sourceGroup,
@@ -540,10 +565,16 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         order.setImmediateOrCancel(message.timeInForceRaw() == TimeInForce.IOC.value());
         order.setCancelsOnDisconnect(message.cancelOnDisconnectRaw() == Flag.TRUE.value());
         Reason cancelReason = directCancels.checkOrder(order);
-        if (order.getEpoch() < firstUnfencedEpoch[gateway]) {
-            matcher.endOrder(order, Reason.GATEWAY_FENCED);
-        } else if (dayCloser.isBehind(gateway)) {
-            matcher.endOrder(order, Reason.EXPIRED);
+        Reason endReason = checkEpochAndDay(order);
+        if (DeskOrderIds.isDeskOrder(message.reservableRequestId())) {
+            boolean isCancelled = earlyCancels.takeCancel(gateway, order.getKey()) && endReason == Reason.NONE;
+            corrections.onOrder(
+                    message.reservableRequestId(),
+                    order,
+                    isCancelled ? Reason.CREDIT_UNAVAILABLE : endReason,
+                    message.refusal());
+        } else if (endReason != Reason.NONE) {
+            matcher.endOrder(order, endReason);
         } else if (settings.isBlocked(order.getAccount())) {
             matcher.endOrder(order, Reason.KILL_SWITCH);
         } else if (cancelReason != Reason.NONE) {
@@ -555,16 +586,27 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         }
     }
 
+    private Reason checkEpochAndDay(BookOrder order) {
+        if (order.getEpoch() < firstUnfencedEpoch[order.getGateway()]) {
+            return Reason.GATEWAY_FENCED;
+        }
+        return dayCloser.isBehind(order.getGateway()) ? Reason.EXPIRED : Reason.NONE;
+    }
+
     private void onRemove(int gateway, long orderKey) {
         BookOrder order = orders.findOrder(gateway, orderKey);
-        if (order != null && !matcher.cancelIfSelected(order)) {
+        if (order != null && !order.isDeskOrder() && !matcher.cancelIfSelected(order)) {
             matcher.cancelOrder(order, Reason.NONE);
         }
     }
 
     private void onRelayedCancel(int shardGroup, RelayedCancelDecoder cancel) {
-        if (orders.findOrder(cancel.gateway(), cancel.orderKey()) == null) {
+        BookOrder order = orders.findOrder(cancel.gateway(), cancel.orderKey());
+        if (order == null) {
             earlyCancels.addCancel(cancel.gateway(), cancel.orderKey());
+        } else if (order.isDeskOrder()) {
+            // The response promises that the order can no longer trade.
+            matcher.cancelOrder(order, Reason.CREDIT_UNAVAILABLE);
         }
         onRemove(cancel.gateway(), cancel.orderKey());
         writer.send(

@@ -63,6 +63,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
@@ -76,9 +77,11 @@ import io.tidemark.protocol.wire.ClientDisconnectedDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
 import io.tidemark.protocol.wire.CloseSuspensionDecoder;
+import io.tidemark.protocol.wire.CorrectionEndDecoder;
 import io.tidemark.protocol.wire.CorrectionNoticeDecoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.DenialDecoder;
+import io.tidemark.protocol.wire.DeskOrderDecoder;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
 import io.tidemark.protocol.wire.ExposureQueryDecoder;
 import io.tidemark.protocol.wire.FixDisconnectDecoder;
@@ -189,6 +192,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final Prefetcher prefetcher;
     private final LoadShedder shedder;
     private final RequestDispatcher dispatcher;
+    private final DeskOrderDispatcher deskDispatcher;
     private final FixAcceptor fixAcceptor;
     private final FixDispatcher fixDispatcher;
     private final GatewayReader reader;
@@ -315,6 +319,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         prefetcher = new Prefetcher(accounts, contracts, positions, orders, shedder);
         dispatcher = new RequestDispatcher(
                 deduplicator, prefetcher, accounts, shedder, parkedRequests, cancellations, massCancels, listener);
+        deskDispatcher = new DeskOrderDispatcher(accounts, contracts, engines, parkedRequests);
         fixDispatcher = new FixDispatcher(fixAcceptor, dispatcher, massCancels, cancelOnDisconnect);
         reader = new GatewayReader(
                 settings, accounts, contracts, positions, orders, holder, credit, parkedRequests, counters);
@@ -701,6 +706,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
                                 retraction.account(),
                                 retraction.endRequestId());
             }
+            case DeskOrderDecoder.TEMPLATE_ID ->
+                deskDispatcher.dispatchOrder(sourceGroup, wrapDecoder(new DeskOrderDecoder(), buffer, offset));
+            case CorrectionEndDecoder.TEMPLATE_ID ->
+                ExchangeSettings.acknowledgeChange(
+                        layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD),
+                        wrapDecoder(new CorrectionEndDecoder(), buffer, offset).changeNumber(),
+                        writer);
             case CancelNoticeDecoder.TEMPLATE_ID ->
                 onCancelNotice(sourceGroup, wrapDecoder(new CancelNoticeDecoder(), buffer, offset));
             case StepPermitResponseDecoder.TEMPLATE_ID -> {

@@ -61,6 +61,7 @@ import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ArchiveCheckpointDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.CorrectionResultDecoder;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
@@ -378,6 +379,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 deficits.onReport(sourceGroup, Messages.wrapDecoder(new DeficitReportDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
+            case CorrectionResultDecoder.TEMPLATE_ID ->
+                authority.onCorrectionResult(
+                        sourceGroup, Messages.wrapDecoder(new CorrectionResultDecoder(), buffer, offset));
             case MarkChangeDecoder.TEMPLATE_ID -> {
                 MarkChangeDecoder mark = Messages.wrapDecoder(new MarkChangeDecoder(), buffer, offset);
                 changeLog.addMark(mark.actor(), mark.contract(), mark.price());

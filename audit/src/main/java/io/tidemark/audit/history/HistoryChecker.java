@@ -247,7 +247,8 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     }
 
     private void addTradeSide(HistoryRow fill) {
-        if (!tryAddTradeSide(fill)) {
+        // The check of the logs covers the reversals, which repeat the id of a trade.
+        if (fill.reason() != Reason.TRADE_BUSTED && !tryAddTradeSide(fill)) {
             throw new Violation(
                     AuditedPromise.EXACTLY_ONCE,
                     "event %d of account %s (filled, order %d) repeats or contradicts an earlier fill of trade %d"

@@ -1,5 +1,6 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.audit.log.state.BustBook;
 import io.tidemark.audit.log.state.ClusterDefinition;
 import io.tidemark.audit.log.state.Descriptions;
 import io.tidemark.audit.log.state.FillSequence;
@@ -20,6 +21,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.MarkConfirmationDecoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.channel.Outbox;
 import org.agrona.DirectBuffer;
@@ -38,6 +40,7 @@ final class EngineChecker extends GroupChecker {
     private final FillSequence fills;
     private final LotCoverage lots;
     private final TradingHalts halts;
+    private final BustBook busts = new BustBook();
     private final int[] firstUnfencedEpochs;
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
 
@@ -109,6 +112,7 @@ final class EngineChecker extends GroupChecker {
     public void endEntry() {
         super.endEntry();
         checkTradeIsComplete();
+        busts.endEntry();
     }
 
     @Override
@@ -146,13 +150,11 @@ final class EngineChecker extends GroupChecker {
         if (destinationGroup != cluster.layout().getShardGroup(cluster.layout().getOwnerShard(member))) {
             return;
         }
-        fills.addFill(group, fill.tradeId(), fill.side());
-        Trade trade = new Trade(fill.tradeId(), fill.contract(), fill.price(), fill.quantity());
-        if (trade.equals(oneSidedTrade)) {
-            oneSidedTrade = null;
+        boolean isBust = fill.reason() == Reason.TRADE_BUSTED;
+        if (isBust) {
+            busts.addFill(fill, engine.getTradeCount() * cluster.layout().engineCount());
         } else {
-            checkTradeIsComplete();
-            oneSidedTrade = trade;
+            addTradeSide(fill);
         }
         long funds = ResourceIds.getFunds(member);
         if (fill.epoch() < firstUnfencedEpochs[referenceData.getAccountGateway(fill.account())]) {
@@ -162,7 +164,7 @@ final class EngineChecker extends GroupChecker {
                     "trade " + fill.tradeId() + " spends %s of an epoch whose barrier was sent",
                     fill.frozenAmount());
         }
-        long requiredCents = fill.effect() == Effect.OPEN
+        long requiredCents = fill.effect() == Effect.OPEN && !isBust
                 ? fill.quantity() * referenceData.computeLotMargin(fill.contract(), fill.price())
                 : 0;
         if (fill.frozenAmount() + fill.topUpAmount() != requiredCents) {
@@ -174,6 +176,17 @@ final class EngineChecker extends GroupChecker {
                     requiredCents);
         }
         balances.addAmounts(funds, 0, -fill.topUpAmount(), 0);
+    }
+
+    private void addTradeSide(FillReportDecoder fill) {
+        fills.addFill(group, fill.tradeId(), fill.side());
+        Trade trade = new Trade(fill.tradeId(), fill.contract(), fill.price(), fill.quantity());
+        if (trade.equals(oneSidedTrade)) {
+            oneSidedTrade = null;
+        } else {
+            checkTradeIsComplete();
+            oneSidedTrade = trade;
+        }
     }
 
     private void checkTradeIsComplete() {

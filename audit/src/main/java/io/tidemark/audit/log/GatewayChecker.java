@@ -17,6 +17,7 @@ import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.ContractStatus;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -134,7 +135,9 @@ final class GatewayChecker extends GroupChecker {
         if (Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID) {
             lastSentPrice = Messages.wrapDecoder(placeDecoder, buffer, offset).price();
             lastSentLotMargin = placeDecoder.lotMargin();
-            if (observedReferenceData.getStatus(placeDecoder.contract()) != ContractStatus.OPEN) {
+            ContractStatus status = observedReferenceData.getStatus(placeDecoder.contract());
+            boolean isOffBook = DeskOrderIds.isOffBook(DeskOrderIds.getKind(placeDecoder.reservableRequestId()));
+            if (isOffBook ? status == ContractStatus.EXPIRED : status != ContractStatus.OPEN) {
                 throw new Violation(
                         AuditedPromise.MARGIN_WITHIN_EQUITY,
                         "order " + placeDecoder.orderKey() + " is sent for a contract that is not open");
@@ -215,7 +218,9 @@ final class GatewayChecker extends GroupChecker {
         boolean opening = event.effect() == Effect.OPEN;
         boolean isFill = event.type() == HistoryType.FILLED;
         if (isFill) {
-            fills.addFill(currentSourceGroup, event.tradeId(), event.side());
+            if (event.reason() != Reason.TRADE_BUSTED) {
+                fills.addFill(currentSourceGroup, event.tradeId(), event.side());
+            }
             getEventStream(event.account()).recordFillTime(event, getWallTimeUs());
             positions.addLots(
                     gateway.getReferenceData(),
@@ -233,8 +238,9 @@ final class GatewayChecker extends GroupChecker {
         } else if (event.type() == HistoryType.ACCEPTED && opening) {
             checkOpeningAcceptance(event);
         } else if (event.type() == HistoryType.ACCEPTED) {
-            if (event.quantity()
-                    <= positions.store.getLots(event.account(), event.contract(), event.side() == Side.SELL)) {
+            if (!isBust(event)
+                    && event.quantity()
+                            <= positions.store.getLots(event.account(), event.contract(), event.side() == Side.SELL)) {
                 String error = closeFunding.findError(event, lastSentPrice, lastSentLotMargin, positions.store);
                 if (error != null) {
                     throw getEventStream(event.account())
@@ -266,9 +272,16 @@ final class GatewayChecker extends GroupChecker {
             throw getEventStream(event.account())
                     .createViolation(AuditedPromise.POSITION_LIMITS, event, "has lots that no slice covers");
         }
-        if (currentOrder.sentReferenceData != null) {
+        if (isBust(event)) {
+            checkFreeze(event, 0);
+        } else if (currentOrder.sentReferenceData != null) {
             checkFreeze(event, computeOpeningFreeze(event, currentOrder.sentReferenceData, currentOrder.sentMark));
         }
+    }
+
+    /** The order of a bust needs no funds. */
+    private static boolean isBust(AuditedEvent acceptance) {
+        return DeskOrderIds.getKind(acceptance.orderId()) == Reason.TRADE_BUSTED;
     }
 
     private static long computeOpeningFreeze(AuditedEvent event, ReferenceData referenceData, long mark) {

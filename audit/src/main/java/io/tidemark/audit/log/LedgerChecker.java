@@ -20,6 +20,7 @@ import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.CorrectionResultDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -28,6 +29,7 @@ import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.PositionConfirmationDecoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.reference.ReferenceData;
@@ -100,7 +102,7 @@ final class LedgerChecker extends GroupChecker {
         return positions;
     }
 
-    /** Returns whether products, contracts, spreads or limits have differed from the opening data after any checked entry. */
+    /** Returns whether products, contracts, spreads or limits have differed from the opening data after any checked entry, or the desk has corrected a position. */
     boolean hasSeenChangedRules() {
         compareRules();
         return hasSeenChangedRules;
@@ -148,6 +150,7 @@ final class LedgerChecker extends GroupChecker {
             }
             case ExpiredLotsDecoder.TEMPLATE_ID ->
                 expiries.observeReceived(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
+            case CorrectionResultDecoder.TEMPLATE_ID -> hasSeenChangedRules = true;
             case DayClosedDecoder.TEMPLATE_ID -> expiries.loadLimits(positions);
             case BarrierDecoder.TEMPLATE_ID -> {
                 BarrierDecoder barrier = Messages.wrapDecoder(new BarrierDecoder(), buffer, offset);
@@ -228,9 +231,14 @@ final class LedgerChecker extends GroupChecker {
         boolean opening = fill.effect() == Effect.OPEN;
         boolean longSide = (fill.side() == Side.BUY) == opening;
         long addedLots = opening ? fill.quantity() : -fill.quantity();
-        fills.addFill(engineGroup, fill.tradeId(), fill.side());
+        boolean isBust = fill.reason() == Reason.TRADE_BUSTED;
+        if (!isBust) {
+            fills.addFill(engineGroup, fill.tradeId(), fill.side());
+        }
         PositionResources.visitLimits(referenceData, fill.account(), fill.contract(), longSide, (resource, weight) -> {
-            if (isOwnerOf(ResourceIds.getOwner(resource))) {
+            if (isOwnerOf(ResourceIds.getOwner(resource)) && isBust && opening) {
+                loanBook.getLoans(resource).heldLots += addedLots * weight;
+            } else if (isOwnerOf(ResourceIds.getOwner(resource))) {
                 long engineLots = Math.max(0, fill.engineQuantity());
                 loanBook.spendLoan(resource, engineGroup, 0, engineLots * weight);
                 loanBook.spendLoan(resource, gateway, fill.epoch(), (addedLots - engineLots) * weight);

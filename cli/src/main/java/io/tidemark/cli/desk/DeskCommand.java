@@ -1,5 +1,6 @@
 package io.tidemark.cli.desk;
 
+import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
 import picocli.CommandLine.Command;
 
@@ -23,6 +24,10 @@ import picocli.CommandLine.Command;
             ControlCommands.SetKillSwitch.class,
             CancelAllCommand.class,
             ControlCommands.SetCloseExemption.class,
+            PositionCommands.Liquidate.class,
+            PositionCommands.BustTrade.class,
+            PositionCommands.EnterTrade.class,
+            PositionCommands.TransferPosition.class,
             TokenCommand.AddMember.class,
             TokenCommand.ReplaceToken.class,
             AccountCommands.AddAccount.class,

@@ -6,6 +6,7 @@ import io.tidemark.client.OperatorClient;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
@@ -113,6 +114,36 @@ public final class RiskDesk extends MemberQueries {
             String member, @Nullable String account, Runnable abandonmentCheck) throws IOException {
         return GroupCalls.awaitResult(EngineCancels.cancelAllUnlessAbandoned(
                 client, client.getCancelLimiter(), member, account, abandonmentCheck));
+    }
+
+    /**
+     * Reads a trade from the archive, as the command that would bust it.
+     *
+     * @throws InvalidInputException unless the current or the previous trading day has both of its sides
+     */
+    public Command.BustTrade findTrade(long tradeId) throws IOException {
+        List<LedgerRequest.DatedFill> sides = tradeId < 1
+                ? List.of()
+                : calls.callShards(new LedgerRequest.FindTrade(tradeId))
+                        .sorted(Comparator.comparing(side -> side.fill().side()))
+                        .toList();
+        if (sides.size() != 2) {
+            throw new InvalidInputException(
+                    sides.isEmpty()
+                            ? "trade_id " + tradeId + " is not in the archive of the current trading day"
+                            : "the archive has only one side of trade_id " + tradeId
+                                    + " so far; repeat once its engine reaches every shard");
+        }
+        ArchiveQuery.Fill purchase = sides.get(0).fill();
+        ArchiveQuery.Fill sale = sides.get(1).fill();
+        return new Command.BustTrade(
+                tradeId,
+                sides.get(0).tradingDay(),
+                purchase.contract(),
+                purchase.quantity(),
+                purchase.price(),
+                new Command.TradeSide(purchase.account(), purchase.effect()),
+                new Command.TradeSide(sale.account(), sale.effect()));
     }
 
     public Change getChange(String key) throws IOException {

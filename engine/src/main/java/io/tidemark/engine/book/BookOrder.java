@@ -34,6 +34,7 @@ public final class BookOrder {
     private static final int IS_RESTING = 79;
     private static final int GATEWAY_QUANTITY = 80;
     private static final int IS_UNDECIDED = 84;
+    private static final int IS_DESK_ORDER = 85;
     private static final int CANCELS_ON_DISCONNECT = 87;
     private static final int SEQUENCE = 88;
 
@@ -255,6 +256,15 @@ public final class BookOrder {
 
     public void setUndecided(boolean isUndecided) {
         UnsafeApi.putBoolean(getChunk(), offset + IS_UNDECIDED, isUndecided);
+    }
+
+    /** Returns whether the order is one of the {@link DeskOrders}, which own this field. */
+    public boolean isDeskOrder() {
+        return UnsafeApi.getBoolean(getChunk(), offset + IS_DESK_ORDER);
+    }
+
+    void setDeskOrder(boolean isDeskOrder) {
+        UnsafeApi.putBoolean(getChunk(), offset + IS_DESK_ORDER, isDeskOrder);
     }
 
     public boolean cancelsOnDisconnect() {

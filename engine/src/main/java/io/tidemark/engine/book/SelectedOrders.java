@@ -101,7 +101,7 @@ public final class SelectedOrders {
                     order.getContract(),
                     order.isBuy(),
                     order.getSequence());
-            if (reason != Reason.NONE) {
+            if (reason != Reason.NONE && !order.isDeskOrder()) {
                 return reason;
             } else if (order.getSequence() < pass.expiryBound) {
                 return Reason.EXPIRED;

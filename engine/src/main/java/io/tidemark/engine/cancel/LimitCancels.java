@@ -3,6 +3,7 @@ package io.tidemark.engine.cancel;
 import io.tidemark.engine.book.BookOrder;
 import io.tidemark.engine.book.BookOrderPool;
 import io.tidemark.engine.book.BookOrderTable;
+import io.tidemark.engine.book.DeskOrders;
 import io.tidemark.engine.book.SelectedOrders;
 import io.tidemark.engine.matching.Matcher;
 import io.tidemark.escrow.batch.BatchScheduler;
@@ -92,6 +93,7 @@ public final class LimitCancels {
 
     private final ExchangeSettings settings;
     private final BookOrderTable orders;
+    private final DeskOrders deskOrders;
     private final SelectedOrders selected;
     private final Matcher matcher;
     private final BatchScheduler pacer;
@@ -106,12 +108,14 @@ public final class LimitCancels {
             ExchangeSettings settings,
             BookOrderPool pool,
             BookOrderTable orders,
+            DeskOrders deskOrders,
             SelectedOrders selected,
             Matcher matcher,
             BatchScheduler pacer,
             MessageWriter writer) {
         this.settings = settings;
         this.orders = orders;
+        this.deskOrders = deskOrders;
         this.selected = selected;
         this.matcher = matcher;
         this.pacer = pacer;
@@ -154,11 +158,12 @@ public final class LimitCancels {
         Snapshots.readEach(input, () -> summedCaps.add(Cap.readSnapshot(input)));
     }
 
-    /** An undecided order cannot trade, and gets no lots while the limit is exceeded. */
+    /** An undecided order cannot trade, and gets no lots while the limit is exceeded. A bust needs none. */
     private void visitSlot(Pass pass, int slot) {
         if (!order.moveTo(slot).isLive()
                 || !order.isOpening()
                 || order.isUndecided()
+                || deskOrders.getKind(order) == Reason.TRADE_BUSTED
                 || selected.findReason(order) != Reason.NONE) {
             return;
         }

@@ -247,4 +247,11 @@ public final class MarkReporter {
         report.clearTrades();
         writer.send(layout.getEngineGroup(owner), reportEncoder);
     }
+
+    /** The open interest is the sum of the long lots, so it follows from the sides of a trade that open or close those. */
+    public void recordOffBookFill(BookOrder order) {
+        if (order.isBuy() == order.isOpening()) {
+            openInterests[order.getContract()] += order.isOpening() ? order.getQuantity() : -order.getQuantity();
+        }
+    }
 }

@@ -67,7 +67,13 @@ public final class Reporter {
 
     /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
     public void reportFill(
-            ReferenceData referenceData, BookOrder order, long tradeId, long price, int quantity, long lotMargin) {
+            ReferenceData referenceData,
+            BookOrder order,
+            long tradeId,
+            long price,
+            int quantity,
+            long lotMargin,
+            Reason kind) {
         long collected = order.isOpening() ? Math.multiplyExact(lotMargin, quantity) : 0;
         // The freeze of a close is negative if the shard retains the margin that it releases. No funds bound that
         // margin.
@@ -99,7 +105,8 @@ public final class Reporter {
                 .epoch(order.getEpoch())
                 .side(order.isBuy() ? Side.BUY : Side.SELL)
                 .effect(order.isOpening() ? Effect.OPEN : Effect.CLOSE)
-                .wallTimeUs(wallTimeUs);
+                .wallTimeUs(wallTimeUs)
+                .reason(kind);
         int memberShard = layout.getOwnerShard(referenceData.getAccountMember(order.getAccount()));
         sendFillReport(memberShard);
         int accountGroup = referenceData.getAccountGroup(order.getAccount());

@@ -3,6 +3,7 @@ package io.tidemark.engine.matching;
 import io.tidemark.engine.book.BookOrder;
 import io.tidemark.engine.book.BookOrderTable;
 import io.tidemark.engine.book.Books;
+import io.tidemark.engine.book.DeskOrders;
 import io.tidemark.engine.book.SelectedOrders;
 import io.tidemark.engine.feed.MarkReporter;
 import io.tidemark.engine.feed.Reporter;
@@ -56,6 +57,7 @@ public final class Matcher {
     private final WaitingOrders waitingOrders;
     private final HeldOrders heldOrders;
     private final DeferredOrders deferredOrders;
+    private final DeskOrders deskOrders;
     private final SelectedOrders selected;
     private final BatchScheduler pacer;
     private final int guaranteedMakerCount;
@@ -80,6 +82,7 @@ public final class Matcher {
             WaitingOrders waitingOrders,
             HeldOrders heldOrders,
             DeferredOrders deferredOrders,
+            DeskOrders deskOrders,
             SelectedOrders selected,
             BatchScheduler pacer,
             Holder holder,
@@ -100,6 +103,7 @@ public final class Matcher {
         this.waitingOrders = waitingOrders;
         this.heldOrders = heldOrders;
         this.deferredOrders = deferredOrders;
+        this.deskOrders = deskOrders;
         this.selected = selected;
         this.pacer = pacer;
         guaranteedMakerCount = Math.min(MAX_GUARANTEED_MAKER_COUNT, pacer.getStepSize());
@@ -118,7 +122,10 @@ public final class Matcher {
         return tradeCount;
     }
 
-    void placeOrder(BookOrder order) {
+    public void placeOrder(BookOrder order) {
+        if (order.isDeskOrder() && deskOrders.tryKeepOrder(order)) {
+            return;
+        }
         // Behind a held order it is held too, because that order may yet join the account's queue.
         boolean isQueued = waitingOrders.hasQueue(order.getAccount()) && !heldOrders.hasEarlierOrder(order);
         if (deferredOrders.hasEarlierRequest(order)) {
@@ -157,6 +164,11 @@ public final class Matcher {
         if (heldClaim) {
             restartQueue(account);
         }
+    }
+
+    /** Returns why the order must not trade any more, or {@code NONE}. */
+    public Reason findEndReason(BookOrder order) {
+        return selected.findReason(order);
     }
 
     /** Ends the order if it is one of the {@link SelectedOrders}, and returns whether it did. */
@@ -268,7 +280,7 @@ public final class Matcher {
         }
         releaseReservedCredit(taker);
         if (taker.getOpenQuantity() == 0) {
-            retireOrder(taker);
+            retireOrder(taker, Reason.NONE);
         } else if (outcome == HELD) {
             heldOrders.addOrder(taker);
         } else if (outcome != Reason.NONE) {
@@ -410,19 +422,35 @@ public final class Matcher {
     }
 
     private void executeTrade(BookOrder taker, BookOrder maker, int quantity, long lotMargin) {
-        long tradeId = tradeCount++ * engineCount + engine + 1;
+        long tradeId = takeTradeId();
         maker.setFilledQuantity(maker.getFilledQuantity() + quantity);
         taker.setFilledQuantity(taker.getFilledQuantity() + quantity);
         pacer.spendOrder(taker.getGateway());
         lots.spendLots(maker, quantity);
         lots.spendLots(taker, quantity);
-        reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin);
-        reporter.reportFill(referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin);
+        reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin, Reason.NONE);
+        reporter.reportFill(
+                referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin, deskOrders.getKind(taker));
         marks.recordTrade(maker, taker, quantity);
         if (maker.getOpenQuantity() == 0) {
             books.removeOrder(maker);
-            retireOrder(maker);
+            retireOrder(maker, Reason.NONE);
         }
+    }
+
+    public long takeTradeId() {
+        return tradeCount++ * engineCount + engine + 1;
+    }
+
+    /** Fills a waiting desk order completely. Its freeze covers {@code lotMargin}, and the trade is no evidence for a mark. */
+    public void fillOffBook(BookOrder order, long tradeId, long lotMargin) {
+        int quantity = order.getQuantity();
+        order.setFilledQuantity(quantity);
+        lots.spendLots(order, quantity);
+        reporter.reportFill(
+                referenceData, order, tradeId, order.getPrice(), quantity, lotMargin, deskOrders.getKind(order));
+        marks.recordOffBookFill(order);
+        retireOrder(order, Reason.NONE);
     }
 
     private void resumeQueue(int account) {
@@ -452,7 +480,7 @@ public final class Matcher {
             books.removeOrder(order);
         } else if (heldOrders.containsOrder(order)) {
             heldOrders.removeOrder(order);
-        } else if (!deferredOrders.tryRemoveOrder(order)) {
+        } else if (!deferredOrders.tryRemoveOrder(order) && !deskOrders.isWaiting(order)) {
             waitingOrders.removeOrder(order);
         }
     }
@@ -460,10 +488,13 @@ public final class Matcher {
     /** Ends an order that neither rests nor waits. */
     public void endOrder(BookOrder order, Reason reason) {
         reporter.reportRemoval(order, reason);
-        retireOrder(order);
+        retireOrder(order, reason);
     }
 
-    private void retireOrder(BookOrder order) {
+    private void retireOrder(BookOrder order, Reason reason) {
+        if (order.isDeskOrder()) {
+            deskOrders.onOrderEnded(order, reason);
+        }
         lots.releaseOrder(order);
         orders.removeOrder(order);
     }

@@ -233,6 +233,11 @@ public final class Lender {
         }
     }
 
+    /** Adds held lots of a position limit that no loan has covered. What the pool lacks is pending, as after a lower limit. */
+    public void addHeldLots(long resource, long weightedLots) {
+        releaseHeldLots(resource, -weightedLots);
+    }
+
     /** Frees held lots of a position limit that have ended without a fill. */
     public void releaseHeldLots(long resource, long weightedLots) {
         Pool pool = getPool(resource);

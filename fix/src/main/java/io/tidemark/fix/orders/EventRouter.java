@@ -5,8 +5,10 @@ import io.tidemark.fix.state.ClOrdId;
 import io.tidemark.fix.state.FixOrder;
 import io.tidemark.fix.state.FixSession;
 import io.tidemark.fix.state.GatewayLookup;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.ReferenceData;
 import java.util.List;
@@ -36,6 +38,10 @@ public final class EventRouter {
             }
             return;
         }
+        if (event.requestId() == 0 && DeskOrderIds.isDeskOrder(event.orderId())) {
+            reportDeskOrder(memberSessions, event);
+            return;
+        }
         FixOrder order = null;
         origClOrdId = null;
         for (int index = 0; index < memberSessions.size() && order == null && event.orderId() < 0; index++) {
@@ -45,6 +51,21 @@ public final class EventRouter {
             if (memberSessions.get(index).isDropCopy) {
                 order = order != null ? order : describeBinaryOrder(event);
                 reports.sendExecution(memberSessions.get(index), order, origClOrdId, event);
+            }
+        }
+    }
+
+    /** Every session gets the fill, unsolicited. A bust's order has no other report, because its fill is reported as a trade cancel. */
+    private void reportDeskOrder(List<FixSession> memberSessions, AccountEventDecoder event) {
+        boolean isFill = event.eventType() == EventType.FILLED;
+        boolean isBust = DeskOrderIds.getKind(event.orderId()) == Reason.TRADE_BUSTED;
+        FixOrder order = describeBinaryOrder(event);
+        if (isBust) {
+            order.side = order.side == SideValues.Buy ? SideValues.Sell : SideValues.Buy;
+        }
+        for (FixSession session : memberSessions) {
+            if (isFill || (session.isDropCopy && !isBust)) {
+                reports.sendExecution(session, order, /* origClOrdId= */ null, event);
             }
         }
     }

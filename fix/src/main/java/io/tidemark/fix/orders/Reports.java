@@ -72,6 +72,9 @@ public final class Reports {
             report.addInteger(FIX44Tags.LastQty, event.quantity())
                     .addPrice(FIX44Tags.LastPx, event.price())
                     .addInteger(FIX44Tags.SecondaryExecID, event.tradeId());
+            if (event.reason() == Reason.TRADE_BUSTED) {
+                report.addInteger(FIX44Tags.ExecRefID, event.tradeId());
+            }
         }
         if (event.eventType() == EventType.REJECTED) {
             addRejectReason(report, event.reason(), null);
@@ -253,7 +256,7 @@ public final class Reports {
         return switch (event.eventType()) {
             case ACCEPTED -> ExecTypeValues.New;
             case REPLACED -> ExecTypeValues.Replaced;
-            case FILLED -> ExecTypeValues.Trade;
+            case FILLED -> event.reason() == Reason.TRADE_BUSTED ? ExecTypeValues.TradeCancel : ExecTypeValues.Trade;
             case CANCELLED -> event.reason() == Reason.EXPIRED ? ExecTypeValues.Expired : ExecTypeValues.Canceled;
             default -> ExecTypeValues.Rejected;
         };

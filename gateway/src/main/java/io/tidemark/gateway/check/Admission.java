@@ -38,6 +38,7 @@ public final class Admission {
     private final EngineChannels engines;
     private final OrderLifecycle lifecycle;
     private final EventWriter events;
+    private final DeskOrderCheck deskCheck;
     private final OrderRequirement exposure = new OrderRequirement();
 
     public Admission(
@@ -59,6 +60,7 @@ public final class Admission {
         this.engines = engines;
         this.lifecycle = lifecycle;
         this.events = events;
+        deskCheck = new DeskOrderCheck(contracts, positions, orders, credit, funding, engines, lifecycle);
     }
 
     /** Passes or rejects the request. Returns false if it has to wait for credit or a lease instead. */
@@ -116,6 +118,9 @@ public final class Admission {
         credit.abandonClaim(request, account);
         if (!request.isReplace) {
             events.emitRejected(account, request, reason);
+            if (request.isFromDesk()) {
+                engines.sendRefusal(request, reason);
+            }
             return;
         }
         Order order = orders.findOrder(account.index, request.orderId);
@@ -194,7 +199,8 @@ public final class Admission {
     }
 
     private Reason evaluateNewOrder(Request request, AccountState account, Reason denial) {
-        Reason violation = validateNewOrder(request, account);
+        Reason violation =
+                request.isFromDesk() ? deskCheck.prepareOrder(request, account) : validateNewOrder(request, account);
         if (violation != Reason.NONE) {
             // Operators' changes complete without a fenced gateway, so its settings may be out of date.
             Reason epochOutcome = dependsOnSettings(violation) ? credit.checkEpoch(request, account) : Reason.NONE;
@@ -214,7 +220,7 @@ public final class Admission {
         }
         Reason epochOutcome = credit.checkEpoch(request, account);
 
-        if (epochOutcome != Reason.NONE) {
+        if (epochOutcome != Reason.NONE || deskCheck.tryStartBust(request, account)) {
             return epochOutcome;
         }
         return request.isOpening

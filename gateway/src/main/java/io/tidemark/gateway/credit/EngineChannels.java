@@ -2,10 +2,14 @@ package io.tidemark.gateway.credit;
 
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.Order;
+import io.tidemark.gateway.state.Request;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.AmendOrderEncoder;
+import io.tidemark.protocol.wire.DeskOrderRefusalEncoder;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
@@ -19,6 +23,7 @@ import io.tidemark.reference.settings.OrderSelection;
 import io.tidemark.replication.channel.Outbox;
 import java.util.BitSet;
 import java.util.function.LongPredicate;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends orders to the engines that own their contracts. */
@@ -85,8 +90,21 @@ public final class EngineChannels {
                 .cancelOnDisconnect(cancelsOnDisconnect(order) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
                 .refusal(refusal)
-                .reservableRequestId(order.getReservableRequestId());
+                .reservableRequestId(
+                        DeskOrderIds.isDeskOrder(order.orderId) ? order.orderId : order.getReservableRequestId());
         place.sendTo(contracts.getEngineGroup(order.contract));
+    }
+
+    /** Reports the rejection of an order of the desk, whose contract is known. */
+    public void sendRefusal(Request request, Reason reason) {
+        sendRefusal(contracts.getEngineGroup(request.contract), request.orderId, reason);
+    }
+
+    public void sendRefusal(int engineGroup, long deskOrderId, Reason reason) {
+        byte[] message = Messages.encode(
+                new DeskOrderRefusalEncoder(),
+                refusal -> refusal.orderId(deskOrderId).reason(reason));
+        outbox.send(engineGroup, new UnsafeBuffer(message), 0, message.length);
     }
 
     public void sendAmend(Order order, UnconfirmedRequest version, Reason refusal) {

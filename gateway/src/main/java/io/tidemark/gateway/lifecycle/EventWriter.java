@@ -9,6 +9,7 @@ import io.tidemark.gateway.state.Request;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -56,7 +57,7 @@ public final class EventWriter {
                 Math.addExact(fill.frozenAmount(), fill.topUpAmount()),
                 Messages.NO_PRICE);
         event.tradeId(fill.tradeId());
-        emitEvent(account, EventType.FILLED, 0, Reason.NONE);
+        emitEvent(account, EventType.FILLED, 0, DeskOrderIds.getKind(order.orderId));
     }
 
     /** Reports the close of a position at an expiry as a fill of no order, which a client of any release applies to its positions. */

@@ -263,7 +263,8 @@ public final class OrderLifecycle {
             holder.returnCredit(account.member.getFundsSlice(), restCents, order.epoch);
         }
         positions.applyFill(order, lots);
-        account.member.lastTradeIds[engine] = fill.tradeId();
+        // The fill of a bust has the id of an earlier trade.
+        account.member.lastTradeIds[engine] = Math.max(account.member.lastTradeIds[engine], fill.tradeId());
         positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
         reserves.onFilled(account, order, fill, /* retainedCents= */ Math.max(0, -restCents));
         releaseExcess(order, account);

@@ -1,6 +1,8 @@
 package io.tidemark.gateway.state;
 
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.DeskOrderIds;
+import io.tidemark.protocol.wire.DeskOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -90,6 +92,25 @@ public final class Request {
     /** The FIX acceptor assigns negative order ids itself, so they need no check and leave the account's ids alone. */
     public boolean isFromFix() {
         return clientId < 0;
+    }
+
+    /** The desk's orders have no client, so no session cancels them. */
+    public boolean isFromDesk() {
+        return clientId == 0 && DeskOrderIds.isDeskOrder(orderId);
+    }
+
+    /** {@code isOpening} then holds unless the effect is {@code CLOSE}. */
+    public void readDeskOrder(DeskOrderDecoder message) {
+        reset(message.orderId(), message.quantity(), message.price());
+        clientId = 0;
+        requestId = 0;
+        isReplace = false;
+        contract = message.contract();
+        isBuy = message.side() == Side.BUY;
+        isAutomaticEffect = message.effect() == Effect.AUTO;
+        isOpening = message.effect() != Effect.CLOSE;
+        // So no replace applies to it.
+        isImmediateOrCancel = true;
     }
 
     public void readNewOrder(NewOrderDecoder message) {

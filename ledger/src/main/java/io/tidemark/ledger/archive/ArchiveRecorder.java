@@ -9,6 +9,7 @@ import io.tidemark.ledger.state.TransferRequest;
 import io.tidemark.ledger.state.Valuation;
 import io.tidemark.ledger.state.WideSum;
 import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Side;
@@ -72,7 +73,8 @@ public final class ArchiveRecorder {
         fillFields[0] = fill.account();
         fillFields[1] = fill.contract();
         fillFields[2] = signedLots;
-        fillFields[3] = fill.effect() == Effect.OPEN ? 1 : 0;
+        fillFields[3] = (fill.effect() == Effect.OPEN ? 1 : 0)
+                + 2L * DeskOrderIds.getKind(fill).value();
         fillFields[4] = fill.price();
         fillFields[5] = fill.tradeId();
         // An engine of release 0.1.0 sent no time.

@@ -4,7 +4,7 @@ import java.util.stream.Stream;
 
 /** The types of archived records. A record is a fixed number of {@code long} fields. The ids and layouts are stored. */
 public enum RecordType {
-    /** Account, contract, lots (negative for a sale), 1 for an open or 0 for a close, price, trade id, time. */
+    /** Account, contract, lots (negative for a sale), 1 for an open plus twice the {@code Reason} of a correction, price, trade id, time. */
     FILL(0, 7),
     /** Transfer id, cents (negative for a withdrawal), time. */
     TRANSFER(1, 3),

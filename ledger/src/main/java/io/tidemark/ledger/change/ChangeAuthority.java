@@ -17,6 +17,7 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.CorrectionResultDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.reference.exchange.CarriedImbalance;
@@ -59,6 +60,7 @@ public final class ChangeAuthority {
     private final GrantedLeases leases;
     private final Map<Long, Rollout> rolloutsByNumber = new TreeMap<>();
     private final RecentDecisions decisions = new RecentDecisions();
+    private final PositionCorrections corrections;
     private long changeCount;
     private @Nullable ProbedSettlement probedSettlement;
 
@@ -79,6 +81,7 @@ public final class ChangeAuthority {
         this.receiver = receiver;
         this.changeLog = changeLog;
         this.leases = leases;
+        corrections = new PositionCorrections(shard);
     }
 
     public void onCommand(LoggedCommandDecoder command) {
@@ -128,6 +131,18 @@ public final class ChangeAuthority {
         // A gateway that was lost acknowledges changes that completed without it.
         if (rollout != null) {
             rollout.onAck(group, ack);
+        }
+    }
+
+    public void onCorrectionResult(int engineGroup, CorrectionResultDecoder result) {
+        Rollout rollout = Objects.requireNonNull(rolloutsByNumber.get(result.changeNumber()));
+        String detail = corrections.applyResult(rollout.plan, result);
+        if (result.filledQuantity() == 0) {
+            changeLog.finishCommand(rollout.key, Change.Status.REJECTED, detail);
+            rolloutsByNumber.remove(rollout.changeNumber);
+        } else {
+            changeLog.addRemark(rollout.key, detail);
+            rollout.onResult(engineGroup);
         }
     }
 
@@ -201,6 +216,7 @@ public final class ChangeAuthority {
             Snapshots.writeBytes(output, AdminJson.write(probedSettlement.command()));
         }
         Snapshots.writeEach(output, rolloutsByNumber.values(), rollout -> rollout.writeSnapshot(output));
+        corrections.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -214,6 +230,7 @@ public final class ChangeAuthority {
             Rollout rollout = Rollout.readSnapshot(input, shard.getReferenceData());
             rolloutsByNumber.put(rollout.changeNumber, rollout);
         });
+        corrections.readSnapshot(input);
     }
 
     /**
@@ -279,6 +296,7 @@ public final class ChangeAuthority {
             review.abandonReview();
         } else {
             decisions.addSettlement(shard.getNowNs());
+            corrections.onSettlement();
             // Recorded now, while the contracts that this settlement expires still count.
             changeLog.addRemark(probe.key, imbalance.describeContracts(shard.getReferenceData()));
             startRollout(probe.key, plan);
@@ -296,6 +314,10 @@ public final class ChangeAuthority {
         ChangePlan plan = rollout.plan;
         plan.messages().forEach(message -> ExchangeSettings.setChangeNumber(message, rollout.changeNumber));
         rollout.advanceStages(shard, 1);
+        if (plan.kind() == ChangePlan.Kind.POSITION) {
+            corrections.startPlan(plan);
+            return;
+        }
         plan.messages().forEach(message -> receiver.onMessage(new UnsafeBuffer(message), 0));
         if (plan.stages().get(0).get(shard.layout.getShardGroup(shard.index))) {
             receiver.onChangeEnd(rollout.changeNumber);
@@ -311,8 +333,12 @@ public final class ChangeAuthority {
                 && (kind == ChangePlan.Kind.SETTLEMENT
                         || kind == ChangePlan.Kind.MARK
                         || kind == ChangePlan.Kind.GAIN_RELEASE
+                        || kind == ChangePlan.Kind.POSITION
                         || subjects.isChangeOfContracts())) {
             throw new InvalidInputException("a settlement is in progress");
+        }
+        if (kind == ChangePlan.Kind.POSITION) {
+            corrections.checkPlan(plan);
         }
         if (streamRollouts(kind)
                         .filter(rollout -> rollout.subjects.isHalt() == subjects.isHalt())

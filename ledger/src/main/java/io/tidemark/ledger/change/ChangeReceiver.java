@@ -20,6 +20,7 @@ import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
 import io.tidemark.protocol.wire.ConfirmMarksDecoder;
+import io.tidemark.protocol.wire.CorrectionEndDecoder;
 import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
@@ -114,6 +115,10 @@ public final class ChangeReceiver {
                 }
             }
             case CloseDayDecoder.TEMPLATE_ID -> settlement.onCloseDay();
+            case CorrectionEndDecoder.TEMPLATE_ID -> {
+                CorrectionEndDecoder end = Messages.wrapDecoder(new CorrectionEndDecoder(), buffer, offset);
+                awaitLimits(end.changeNumber(), limits.recallExceededLimits(end));
+            }
             case ChangeEndDecoder.TEMPLATE_ID ->
                 onChangeEnd(Messages.wrapDecoder(new ChangeEndDecoder(), buffer, offset)
                         .changeNumber());
@@ -124,10 +129,13 @@ public final class ChangeReceiver {
     }
 
     void onChangeEnd(long changeNumber) {
-        var change =
-                new PendingChange(changeNumber, settlement.getRequestedDay(), changedResources, new MutableInteger());
-        changedResources.forEach(exceededLimits::addLimit);
+        awaitLimits(changeNumber, changedResources);
         changedResources = new ArrayList<>();
+    }
+
+    private void awaitLimits(long changeNumber, List<Long> resources) {
+        var change = new PendingChange(changeNumber, settlement.getRequestedDay(), resources, new MutableInteger());
+        resources.forEach(exceededLimits::addLimit);
         if (!tryCompleteChange(change)) {
             sendAck(changeNumber, 0, /* isComplete= */ false);
             pendingChanges.add(change);

@@ -52,6 +52,12 @@ final class Rollout {
         }
     }
 
+    /** Follows the result of the engine that has carried out the plan. */
+    void onResult(int engineGroup) {
+        unappliedGroups.clear(engineGroup);
+        incompleteGroups.clear(engineGroup);
+    }
+
     /** Starts each stage whose predecessor is done, until {@code maxStageCount} have started. */
     void advanceStages(Shard shard, int maxStageCount) {
         while (startedStageCount < Math.min(maxStageCount, plan.stages().size()) && isStageDone()) {
@@ -71,6 +77,9 @@ final class Rollout {
         BitSet stage = plan.stages().get(startedStageCount++);
         unappliedGroups.or(stage);
         incompleteGroups.or(stage);
+        if (plan.kind() == ChangePlan.Kind.POSITION) {
+            return;
+        }
         stage.stream().forEach(group -> {
             if (group != shard.layout.getShardGroup(shard.index)) {
                 plan.messages().stream()
@@ -112,8 +121,9 @@ final class Rollout {
             remarks.add(deficits.describeDeficits());
         }
         if (exceededLimitCount > 0) {
-            remarks.add("positions exceed the new limit on " + exceededLimitCount
-                    + (exceededLimitCount == 1 ? " side" : " sides") + ", where opening orders are blocked");
+            remarks.add("positions exceed the " + (plan.kind() == ChangePlan.Kind.SETTING ? "new " : "") + "limit on "
+                    + exceededLimitCount + (exceededLimitCount == 1 ? " side" : " sides")
+                    + ", where opening orders are blocked");
         }
         if (!incompleteGroups.isEmpty()) {
             remarks.add("queued for the fenced " + describeIncompleteGroups(layout));

@@ -12,6 +12,7 @@ import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.ExpiredLotsEncoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.FillReportEncoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Bounds;
@@ -105,6 +106,7 @@ public final class ExpiredPositions {
                     .quantity((int) Math.min(remaining, Bounds.MAX_ORDER_QUANTITY))
                     .side(isLong ? Side.SELL : Side.BUY)
                     .effect(Effect.CLOSE)
+                    .reason(Reason.NONE)
                     .wallTimeUs(shard.getWallTimeUs());
             corrector.applyFill(member, Messages.wrapDecoder(fillDecoder, fillBuffer, 0));
             fillListener.accept(fillDecoder);

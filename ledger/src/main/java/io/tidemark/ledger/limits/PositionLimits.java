@@ -5,7 +5,10 @@ import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
+import io.tidemark.protocol.wire.CorrectionEndDecoder;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.model.Contract;
@@ -47,11 +50,37 @@ public final class PositionLimits {
         return shard.isOwnerOf(owner) ? recallSlices(listSides(update.scope(), owner, product)) : List.of();
     }
 
+    /** Recalls the limits that the fills of a bust have taken beyond their capacity, and returns them. */
+    public List<Long> recallExceededLimits(CorrectionEndDecoder end) {
+        int product = shard.getReferenceData().getContract(end.contract()).product();
+        return recallSlices(LongStream.concat(
+                        listLimits(end.longAccount(), product, /* isLong= */ true),
+                        listLimits(end.shortAccount(), product, /* isLong= */ false))
+                .filter(resource -> shard.isOwnerOf(ResourceIds.getOwner(resource))
+                        && shard.lender.peekPool(resource).getPendingCapacity() > 0));
+    }
+
+    private LongStream listLimits(int account, int product, boolean isLong) {
+        if (account < 0) {
+            return LongStream.empty();
+        }
+        long memberLimit =
+                ResourceIds.getMemberLimit(shard.getReferenceData().getAccountMember(account), product, isLong);
+        int group = shard.getReferenceData().getAccountGroup(account);
+        return group == ReferenceData.NO_GROUP
+                ? LongStream.of(memberLimit)
+                : LongStream.of(memberLimit, ResourceIds.getGroupLimit(group, product, isLong));
+    }
+
     private void applyFill(int engineGroup, FillReportDecoder fill, LimitScope scope, int owner) {
         if (shard.isOwnerOf(owner)) {
             ReferenceData referenceData = shard.getReferenceData();
             Contract contract = referenceData.getContract(fill.contract());
             long resource = ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill));
+            if (fill.reasonRaw() == Reason.TRADE_BUSTED.value() && fill.effect() == Effect.OPEN) {
+                shard.lender.addHeldLots(resource, (long) fill.quantity() * contract.weight());
+                return;
+            }
             long engineLots = (long) Math.max(0, fill.engineQuantity()) * contract.weight();
             shard.lender.settleLots(resource, engineGroup, 0, engineLots);
             shard.lender.settleLots(

@@ -62,7 +62,8 @@ public final class ReportedExposures {
     }
 
     public void onFill(int engine, long tradeId) {
-        lastTradeIds[engine] = tradeId;
+        // The fill of a bust has the id of an earlier trade.
+        lastTradeIds[engine] = Math.max(lastTradeIds[engine], tradeId);
     }
 
     long getLastTradeId(int engine) {

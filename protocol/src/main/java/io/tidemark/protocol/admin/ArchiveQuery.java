@@ -1,11 +1,13 @@
 package io.tidemark.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import java.math.BigDecimal;
@@ -52,7 +54,11 @@ public sealed interface ArchiveQuery<T> extends AdminRequest<ArchivePage<T>> {
         }
     }
 
-    /** One side of a trade. {@code timeUs} is the engine's Unix time of the match. */
+    /**
+     * One side of a trade. {@code timeUs} is the engine's Unix time of the match.
+     *
+     * @param correction the kind of the desk's command that caused it, or null. The reversal of a bust has the id of the busted trade
+     */
     record Fill(
             long timeUs,
             long tradeId,
@@ -61,7 +67,10 @@ public sealed interface ArchiveQuery<T> extends AdminRequest<ArchivePage<T>> {
             Side side,
             Effect effect,
             long quantity,
-            @Price long price) {
+            @Price long price,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            Reason correction) {
         public BigDecimal decimalPrice() {
             return FixedPoint.convertPrice(price);
         }

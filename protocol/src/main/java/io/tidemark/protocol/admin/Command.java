@@ -7,6 +7,8 @@ import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.admin.FixedPoint.Rate;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +99,55 @@ public sealed interface Command {
 
     /** Identifies a spread. The order of the two legs does not matter. */
     record SpreadLegs(String productA, int ratioA, String productB, int ratioB) {}
+
+    /** A change of positions. It first cancels the closes that reserve the lots which it closes, and passes a kill switch. */
+    sealed interface PositionCommand extends Command {}
+
+    /**
+     * Sends an immediate-or-cancel close to the book. It is rejected if no lot trades.
+     *
+     * @param side {@code SELL} reduces the long position, and {@code BUY} the short one
+     * @param price null for a market order
+     */
+    record Liquidate(
+            String account,
+            String contract,
+            Side side,
+            long quantity,
+            @JsonInclude(Include.NON_NULL) @Price @Nullable Long price)
+            implements PositionCommand {}
+
+    /** Books a trade off the book. Each side needs the funds and the lots that an order at {@code price} would. */
+    record EnterTrade(String contract, long quantity, @Price long price, TradeSide buyer, TradeSide seller)
+            implements PositionCommand {}
+
+    /**
+     * Closes lots of one account and opens them in another, like an {@link EnterTrade}.
+     *
+     * @param price null for the mark
+     */
+    record TransferPosition(
+            String fromAccount,
+            String toAccount,
+            String contract,
+            boolean longSide,
+            long quantity,
+            @JsonInclude(Include.NON_NULL) @Price @Nullable Long price)
+            implements PositionCommand {}
+
+    /** Reverses a trade of the current trading day at its price, whatever the funds and limits. {@code RiskDesk.findTrade} reads it from the archive. */
+    record BustTrade(
+            long tradeId,
+            int tradingDay,
+            String contract,
+            long quantity,
+            @Price long price,
+            TradeSide buyer,
+            TradeSide seller)
+            implements PositionCommand {}
+
+    /** {@code AUTO} closes if the account holds the whole quantity on the other side, and otherwise opens. */
+    record TradeSide(String account, Effect effect) {}
 
     /** Adds a member without funds. {@code tokenHash} is the SHA-256 of its token in lower-case hexadecimal. */
     record AddMember(String member, String tokenHash) implements Command {}

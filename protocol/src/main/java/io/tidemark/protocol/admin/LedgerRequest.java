@@ -214,6 +214,16 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Lists the sides of a trade that the shard's archive has for the current or the previous trading day. */
+    record FindTrade(long tradeId) implements LedgerRequest<List<DatedFill>> {
+        @Override
+        public List<DatedFill> readFrom(LedgerView ledger) {
+            throw new UnsupportedOperationException("the archive is on a node's disk, not in a GroupView");
+        }
+    }
+
+    record DatedFill(int tradingDay, ArchiveQuery.Fill fill) {}
+
     /** Lists the spreads by priority. */
     record ListSpreads(Page.Cursor start) implements LedgerRequest<Page<ExchangeInfo.SpreadInfo>> {
         @Override

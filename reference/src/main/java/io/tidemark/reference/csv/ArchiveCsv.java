@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** The CSV form of one type of archived rows. Its columns are the trading day, the member and the fields of the JSON. */
 public record ArchiveCsv<T>(List<String> columns, BiConsumer<T, CsvWriter> fieldWriter) {
     public static final ArchiveCsv<ArchiveQuery.Fill> FILLS = new ArchiveCsv<>(
-            List.of("time_us", "trade_id", "account", "contract", "side", "effect", "quantity", "price"),
+            List.of("time_us", "trade_id", "account", "contract", "side", "effect", "quantity", "price", "correction"),
             (fill, writer) -> writer.addLong(fill.timeUs())
                     .addLong(fill.tradeId())
                     .addText(escapeName(fill.account()))
@@ -21,7 +21,8 @@ public record ArchiveCsv<T>(List<String> columns, BiConsumer<T, CsvWriter> field
                     .addText(Codes.getCode(fill.side()))
                     .addText(Codes.getCode(fill.effect()))
                     .addLong(fill.quantity())
-                    .addPrice(fill.price()));
+                    .addPrice(fill.price())
+                    .addText(fill.correction() == null ? "" : Codes.getCode(fill.correction())));
 
     public static final ArchiveCsv<ArchiveQuery.Transfer> TRANSFERS = new ArchiveCsv<>(
             List.of("time_us", "transfer_id", "type", "amount"),

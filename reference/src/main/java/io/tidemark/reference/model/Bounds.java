@@ -71,7 +71,7 @@ public final class Bounds {
         checkRange(field, value, min, max, 0);
     }
 
-    static void checkRange(String field, long value, long min, long max, int scale) {
+    public static void checkRange(String field, long value, long min, long max, int scale) {
         if (value < min || value > max) {
             throw new InvalidInputException(field + " " + Decimals.format(value, scale) + " must be between "
                     + Decimals.format(min, scale) + " and " + Decimals.format(max, scale));

@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.MarginTermsAckEncoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkEncoder;
 import io.tidemark.protocol.wire.PartyType;
+import io.tidemark.protocol.wire.PositionCorrectionEncoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeEncoder;
 import io.tidemark.protocol.wire.SpreadCountEncoder;
@@ -130,6 +131,8 @@ public final class ExchangeSettings {
             Messages.wrapEncoder(new ReferenceChangeEncoder(), buffer, 0).changeNumber(changeNumber);
         } else if (Messages.getTemplateId(buffer, 0) == OperatorMarkEncoder.TEMPLATE_ID) {
             Messages.wrapEncoder(new OperatorMarkEncoder(), buffer, 0).markNumber(changeNumber);
+        } else if (Messages.getTemplateId(buffer, 0) == PositionCorrectionEncoder.TEMPLATE_ID) {
+            Messages.wrapEncoder(new PositionCorrectionEncoder(), buffer, 0).changeNumber(changeNumber);
         }
     }
 

@@ -47,6 +47,7 @@ public final class ApiRouter {
         ListingRoutes.addRoutes(api);
         MarkRoutes.addRoutes(api);
         SpreadRoutes.addRoutes(api);
+        CorrectionRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);
         new OverviewRoutes(context.sessions.getTopology()).addRoutes(api);
     }

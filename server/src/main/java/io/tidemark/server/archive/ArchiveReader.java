@@ -77,6 +77,9 @@ public final class ArchiveReader {
             return readPage(query.selection(), RecordType.ACCOUNT_PROFIT, rows::toAccountProfit);
         } else if (request instanceof ArchiveQuery.ListSettledPositions query) {
             return readPage(query.selection(), RecordType.ACCOUNT_POSITION, rows::toSettledPosition);
+        } else if (request instanceof LedgerRequest.FindTrade query) {
+            return submitRead(
+                    new TradeSearch(ledger.get().getArchive(), rows.referenceData(), query.tradeId())::findFills);
         } else if (request instanceof LedgerRequest.GetStatement query) {
             return readStatement(query);
         }
@@ -86,6 +89,7 @@ public final class ArchiveReader {
     /** The state machine has only the recent statements. */
     public boolean isArchiveQuery(AdminRequest<?> request) {
         return request instanceof ArchiveQuery<?>
+                || request instanceof LedgerRequest.FindTrade
                 || (request instanceof LedgerRequest.GetStatement query
                         && !ledger.get().hasStatements(query.tradingDay()))
                 || (request instanceof LedgerRequest.ListStatements page

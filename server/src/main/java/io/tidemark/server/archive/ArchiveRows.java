@@ -3,6 +3,7 @@ package io.tidemark.server.archive;
 import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.reference.ReferenceData;
@@ -17,9 +18,10 @@ public record ArchiveRows(ReferenceData referenceData) {
                 referenceData.getAccountName((int) fields[0]),
                 getContractName(fields[1]),
                 fields[2] > 0 ? Side.BUY : Side.SELL,
-                fields[3] == 1 ? Effect.OPEN : Effect.CLOSE,
+                fields[3] % 2 == 1 ? Effect.OPEN : Effect.CLOSE,
                 Math.abs(fields[2]),
-                fields[4]);
+                fields[4],
+                fields[3] < 2 ? null : Reason.get((short) (fields[3] / 2)));
     }
 
     public ArchiveQuery.Transfer toTransfer(long[] fields) {

@@ -9,7 +9,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** Builds one {@code EventBatch} frame at a time. */
 final class EventBatchWriter {
-    private static final int HEADER_LENGTH = Messages.HEADER_LENGTH + EventBatchEncoder.BLOCK_LENGTH;
+    static final int HEADER_LENGTH = Messages.HEADER_LENGTH + EventBatchEncoder.BLOCK_LENGTH;
     private static final int MAX_EVENT_COUNT = 512;
 
     private final HeapBuffer buffer =

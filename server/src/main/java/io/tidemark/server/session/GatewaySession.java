@@ -4,6 +4,7 @@ import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.events.EarlierClientSink;
 import io.tidemark.server.events.EventStream;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.ProtocolViolationException;
@@ -41,7 +42,8 @@ final class GatewaySession implements Session {
                         position,
                         client.identity().getPrimaryPrincipal(),
                         client.identity()::canRead,
-                        client.output(),
+                        EarlierClientSink.adaptSink(
+                                client.output(), client.options().schemaVersion()),
                         latencyRecorder);
         hasSentEvents = events::hasSentEvents;
         long evictionCount =

@@ -540,6 +540,40 @@ class ArchiveTest {
                         "the deposited cents on day 1 of member FUND is 0, but the archived records give 500");
     }
 
+    /** Segments of three records divide the sides of every other trade. Reversals repeat the ids of early trades in late segments. */
+    @Test
+    void everyTradeOfTwoDaysIsFoundByItsId() {
+        startExchange(3 * RecordType.FILL.getFieldCount() * Long.BYTES);
+        tradeLots(10);
+        settleDay("100");
+        tradeLots(20);
+        for (long tradeId = 11; tradeId < 15; tradeId++) {
+            var bust = new Command.BustTrade(
+                    tradeId,
+                    2,
+                    "C",
+                    1,
+                    Prices.parse("100"),
+                    new Command.TradeSide("F1", Effect.OPEN),
+                    new Command.TradeSide("M1", Effect.OPEN));
+            assertThat(exchange.executeRequest(new SimulatedRequest.OperatorCommand("bust-" + tradeId, bust)))
+                    .isEqualTo(Reason.NONE);
+        }
+        tradeLots(5);
+        SimulatedNode<StateMachine> node = listShardNodes().get(0);
+
+        for (long tradeId = 1; tradeId <= 35; tradeId++) {
+            int day = tradeId <= 10 ? 1 : 2;
+            assertThat(readResult(node, new LedgerRequest.FindTrade(tradeId)))
+                    .extracting(side -> side.tradingDay() + " " + side.fill().tradeId() + " "
+                            + side.fill().account() + " " + side.fill().side())
+                    .containsExactlyInAnyOrder(day + " " + tradeId + " F1 BUY", day + " " + tradeId + " M1 SELL");
+        }
+        assertThat(readResult(node, new LedgerRequest.FindTrade(36))).isEmpty();
+        settleDay("101");
+        assertThat(runAudit().archive().orElseThrow().fillCount()).isEqualTo(2 * (35 + 4));
+    }
+
     private void startExchange(int segmentBytes) {
         createExchange(LogConfig.builder(), new ArchiveConfig(ArchiveConfig.DEFAULT.retentionDays(), segmentBytes, 0));
         exchange.start();

@@ -58,11 +58,12 @@ class ArchiveApiTest {
 
             List<String> fills = runDesk(cluster, "fills", "FUND", 1).lines().toList();
             assertThat(fills.get(0))
-                    .isEqualTo("trading_day,member,time_us,trade_id,account,contract,side,effect,quantity,price");
+                    .isEqualTo(
+                            "trading_day,member,time_us,trade_id,account,contract,side,effect,quantity,price,correction");
             assertThat(fills.subList(1, fills.size()))
                     .hasSize(TRADE_COUNT)
                     .doesNotHaveDuplicates()
-                    .allMatch(row -> row.matches("1,FUND,[0-9]+,[0-9]+,'007,X1,buy,open,1,100"))
+                    .allMatch(row -> row.matches("1,FUND,[0-9]+,[0-9]+,'007,X1,buy,open,1,100,"))
                     .allMatch(row -> Long.parseLong(row.split(",", -1)[2]) >= startUs);
             assertThat(runDesk(cluster, "fills", "FUND", 1, "--json").lines()).hasSize(TRADE_COUNT);
             assertThat(runDesk(cluster, "transfers", "FUND", 1)).endsWith(",7,deposit,12.34\n");

@@ -8,6 +8,7 @@ import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.OrderLots.Version;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
@@ -239,6 +240,10 @@ public final class LotCoverage {
                 new CoveredOrder(place.account(), place.contract(), place.side() == Side.BUY, place.epoch(), version);
         var key = new OrderKey(gateway, place.orderKey());
         order.isAccepted = version.gatewayQuantity() == version.quantity();
+        if (isEngine && DeskOrderIds.getKind(place.reservableRequestId()) == Reason.TRADE_BUSTED) {
+            // No slice covers the lots of a bust.
+            order.version = new Version(version.quantity(), version.quantity(), version.isOpening());
+        }
         orders.put(key, order);
         if (!order.isAccepted && place.reservableRequestId() > 0) {
             order.isAccepted = isEngine && tryEndReservation(getTerms(key, order, place.reservableRequestId()));

@@ -4,6 +4,7 @@ import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.Engine;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.DayClosedDecoder;
@@ -11,6 +12,7 @@ import io.tidemark.protocol.wire.FenceDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Contract;
 import io.tidemark.reference.settings.OrderSelection;
@@ -84,18 +86,20 @@ public final class TradingHalts {
         }
         ReferenceData referenceData = engine.getReferenceData();
         Contract contract = referenceData.getContract(report.contract());
-        if (referenceData.isMarketHalted() || referenceData.isProductHalted(contract.product())) {
+        Reason kind = DeskOrderIds.getKind(report);
+        boolean isInBook = !DeskOrderIds.isOffBook(kind);
+        if (isInBook && (referenceData.isMarketHalted() || referenceData.isProductHalted(contract.product()))) {
             throw createViolation("trade " + report.tradeId() + " follows the halt of contract " + contract.name());
         }
         if (referenceData.isExpired(report.contract())) {
             throw createViolation("trade " + report.tradeId() + " follows the expiry of contract " + contract.name());
         }
-        if (!contract.isWithinDailyLimits(report.price())) {
+        if (isInBook && !contract.isWithinDailyLimits(report.price())) {
             throw createViolation(
                     "trade " + report.tradeId() + " is outside the limits of contract " + contract.name());
         }
         for (OrderSelection selection : killSwitches) {
-            if (selection.includesAccount(engine.getReferenceData(), report.account())) {
+            if (kind == Reason.NONE && selection.includesAccount(engine.getReferenceData(), report.account())) {
                 throw createViolation("trade " + report.tradeId() + " follows the kill switch of " + selection);
             }
         }

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.check;
 
 import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
@@ -88,6 +89,7 @@ public final class CancelCheck {
     private void verifyNoLaterFill(Confirmation confirmation) {
         Set<Long> acceptedIds = exchange.getEvents().subList(0, confirmation.eventCount()).stream()
                 .filter(event -> event.type() == HistoryType.ACCEPTED && includesOrder(confirmation.scope(), event))
+                .filter(event -> !DeskOrderIds.isDeskOrder(event.orderId()))
                 .map(AuditedEvent::orderId)
                 .collect(Collectors.toSet());
         long lastTradeId =

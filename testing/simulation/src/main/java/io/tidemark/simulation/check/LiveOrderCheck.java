@@ -1,11 +1,14 @@
 package io.tidemark.simulation.check;
 
+import io.tidemark.engine.Engine;
 import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Contract;
 import io.tidemark.simulation.Call;
@@ -45,24 +48,28 @@ public final class LiveOrderCheck implements CommitListener {
         ReferenceData data = exchange.getReferenceData();
         Map<Long, Long> lotsByResource = new HashMap<>();
         for (int engine = 0; engine < exchange.getLayout().engineCount(); engine++) {
-            exchange.getEngine(engine).listOrderLots().stream()
+            Engine state = exchange.getEngine(engine);
+            state.listOrderLots().stream()
                     .filter(OrderLots::isAccepted)
-                    .forEach(order -> verifyOrder(order, data, lotsByResource));
+                    .forEach(order -> verifyOrder(
+                            order, state.getOrderKind(order.gateway(), order.orderKey()), data, lotsByResource));
         }
         lotsByResource.forEach((resource, lots) -> Invariant.check(
                 lots <= OpeningAllocation.getPositionLimit(data, resource),
                 "the live orders fit the " + ResourceIds.describeResource(resource)));
     }
 
-    private static void verifyOrder(OrderLots order, ReferenceData data, Map<Long, Long> lotsByResource) {
+    /** No order size applies to a trade off the book, and no limit to a bust. */
+    private static void verifyOrder(OrderLots order, Reason kind, ReferenceData data, Map<Long, Long> lotsByResource) {
         Contract contract = data.getContract(order.contract());
         OrderLots.Version version = order.versions().get(0);
         long openQuantity = (long) version.quantity() - order.filledQuantity();
         Invariant.check(
-                openQuantity <= data.getProduct(contract.product()).maxOrderQuantity(),
+                DeskOrderIds.isOffBook(kind)
+                        || openQuantity <= data.getProduct(contract.product()).maxOrderQuantity(),
                 "a live order fits the maximum order size",
                 order.orderKey());
-        long lots = version.isOpening() ? openQuantity * contract.weight() : 0;
+        long lots = version.isOpening() && kind != Reason.TRADE_BUSTED ? openQuantity * contract.weight() : 0;
         int member = data.getAccountMember(order.account());
         int group = data.getAccountGroup(order.account());
         lotsByResource.merge(ResourceIds.getMemberLimit(member, contract.product(), order.isBuy()), lots, Long::sum);

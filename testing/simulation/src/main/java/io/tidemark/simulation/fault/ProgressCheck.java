@@ -117,9 +117,9 @@ final class ProgressCheck {
         }
     }
 
-    /** The replacement of a token awaits even a fenced gateway, and a lower limit the orders that a gateway has sent to an engine. */
+    /** The replacement of a token awaits even a fenced gateway, and a lower limit the orders that a gateway has sent to an engine. A change of positions awaits its fills. */
     private boolean canComplete(Command command) {
-        if (command instanceof Command.SetPositionLimit) {
+        if (command instanceof Command.SetPositionLimit || command instanceof Command.PositionCommand) {
             return layout.listGroups(Role.GATEWAY)
                     .allMatch(gateway -> !topology.isConnected(authorityGroup, gateway)
                             || topology.countLinks(gateway, Role.ENGINE, SimulatedTopology.Link.CONNECTED)

@@ -102,6 +102,7 @@ final class RandomCluster {
         addCount("archive files", new ArchiveCheck(exchange, calls).verifyArchives());
         exchange.waitUntilQuiescent();
         cancelCheck.verifyCancels(calls);
+        correctionWorkload.verifyFills();
         new RecoveryCheck(exchange, calls).verifyRecovery();
         addCount("confirmed cancel-alls", cancelCheck.getConfirmationCount());
         addCount("orders that a change in force forbade", changeCheck.verifyForbiddenOrders());

@@ -8,13 +8,16 @@ import io.tidemark.frozen.v040.client.Order;
 import io.tidemark.frozen.v040.client.OrderEvent;
 import io.tidemark.frozen.v040.client.core.ClientConfig;
 import io.tidemark.frozen.v040.client.desk.RiskDesk;
+import io.tidemark.frozen.v040.protocol.admin.ArchiveQuery;
 import io.tidemark.frozen.v040.protocol.admin.Change;
 import io.tidemark.frozen.v040.protocol.admin.Command;
 import io.tidemark.frozen.v040.protocol.admin.Scope;
 import io.tidemark.frozen.v040.protocol.net.Endpoint;
+import io.tidemark.frozen.v040.protocol.wire.Effect;
 import io.tidemark.frozen.v040.protocol.wire.EventType;
 import io.tidemark.frozen.v040.protocol.wire.Reason;
 import io.tidemark.frozen.v040.protocol.wire.Side;
+import io.tidemark.frozen.v040.protocol.wire.TimeInForce;
 import io.tidemark.frozen.v040.protocol.wire.TransferType;
 import io.tidemark.systemtests.TestCluster;
 import java.math.BigDecimal;
@@ -74,8 +77,33 @@ final class ClientProgramV040 {
             assertThat(desk.listChanges(Long.MAX_VALUE, 10))
                     .extracting(Change::key)
                     .contains("day-1", "halt");
+            followCorrections(cluster, buyer, desk, events);
             tradeAListedContract(cluster, buyer);
         }
+    }
+
+    /** The entered trade cancels the close, and the bust restores the position. */
+    private static void followCorrections(
+            TestCluster cluster, MemberClient buyer, RiskDesk desk, Queue<OrderEvent> events) throws Exception {
+        var close = new Order("B", 2, "X1", Side.SELL, 3, BigDecimal.valueOf(120), Effect.CLOSE, TimeInForce.DAY);
+        assertThat(buyer.placeOrder(close).get().type()).isEqualTo(EventType.ACCEPTED);
+        cluster.runCommand("desk", "enter-trade", "X1", 1, 101, "--buyer", "S", "--seller", "B")
+                .assertSuccess();
+        cluster.runCommand("desk", "bust-trade", 2).assertSuccess();
+
+        TestCluster.waitUntil(
+                "the buyer has three fills",
+                () -> events.stream()
+                                .filter(event -> event.type() == EventType.FILLED)
+                                .count()
+                        == 3);
+        assertThat(events)
+                .extracting(event -> event.orderId() + " " + event.type() + " " + event.reason())
+                .contains("2 CANCELLED CANCEL_REQUESTED");
+        assertThat(desk.listPositions("BUYER", null).get(0).longLots()).isEqualTo(3);
+        assertThat(desk.readArchivePage(new ArchiveQuery.ListFills(new ArchiveQuery.Selection("BUYER", 2, null, null)))
+                        .rows())
+                .hasSize(2);
     }
 
     /** A client that is connected goes on with the contracts that it knows, and one that connects later has the new one. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.systemtests.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,6 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client of release 0.4.0, from its frozen classes, against a cluster of this build. */
 class PreviousClientTest {
+    /** A node replaces these for that client, which {@link ClientProgramV040} checks. */
+    private static final Set<String> CORRECTION_REASONS =
+            Set.of("LIQUIDATION", "TRADE_BUSTED", "TRADE_ENTERED", "POSITION_TRANSFERRED");
+
     @Test
     void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Throwable {
         try (var cluster = TestCluster.start(workDirectory, FixtureRecorder.EXCHANGE, "--nodes=3")) {
@@ -25,6 +30,7 @@ class PreviousClientTest {
     @ValueSource(strings = {"wire.EventType", "wire.Reason", "wire.Effect", "wire.ErrorCode", "admin.Change$Status"})
     void clientKnowsEveryEnumValueThatANodeSends(String enumName) throws Exception {
         assertThat(listConstants("io.tidemark.protocol." + enumName))
+                .filteredOn(name -> !CORRECTION_REASONS.contains(name))
                 .isSubsetOf(listConstants("io.tidemark.frozen.v040.protocol." + enumName));
     }
 

@@ -44,5 +44,7 @@ public final class EngineImporter {
         output.writeInt(1);
         output.writeInt(0);
         output.writeInt(0);
+        output.writeInt(/* corrections */ 0);
+        output.writeInt(/* deskOrders */ 0);
     }
 }

@@ -38,5 +38,6 @@ final class AuthoritySection {
         }
         Map<?, ?> rollouts = getField(authority, "rolloutsByNumber", Map.class);
         Snapshots.writeEach(output, rollouts.values(), rollout -> ((Rollout) rollout).writeSnapshot(output));
+        output.writeInt(/* bustedTradeIds */ 0);
     }
 }

@@ -1,0 +1,39 @@
+package io.tidemark.gateway;
+
+import io.tidemark.gateway.check.ParkedRequests;
+import io.tidemark.gateway.credit.EngineChannels;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.AccountStates;
+import io.tidemark.gateway.state.Contracts;
+import io.tidemark.gateway.state.Request;
+import io.tidemark.protocol.wire.DeskOrderDecoder;
+import io.tidemark.protocol.wire.Reason;
+
+/** Enters the orders that an engine requests for the desk's corrections. No overload sheds them. */
+final class DeskOrderDispatcher {
+    private final AccountStates accounts;
+    private final Contracts contracts;
+    private final EngineChannels engines;
+    private final ParkedRequests parkedRequests;
+
+    DeskOrderDispatcher(
+            AccountStates accounts, Contracts contracts, EngineChannels engines, ParkedRequests parkedRequests) {
+        this.accounts = accounts;
+        this.contracts = contracts;
+        this.engines = engines;
+        this.parkedRequests = parkedRequests;
+    }
+
+    /** An addition reaches the engines before the gateways. */
+    void dispatchOrder(int engineGroup, DeskOrderDecoder order) {
+        AccountState account = accounts.findAccount(order.account());
+        if (account == null || !contracts.isKnown(order.contract())) {
+            engines.sendRefusal(
+                    engineGroup, order.orderId(), account == null ? Reason.UNKNOWN_ACCOUNT : Reason.UNKNOWN_CONTRACT);
+            return;
+        }
+        var request = new Request();
+        request.readDeskOrder(order);
+        parkedRequests.decideOrPark(request, account);
+    }
+}
