@@ -50,6 +50,8 @@ public final class EngineImporter {
         output.writeInt(1);
         output.writeInt(0);
         output.writeInt(0);
+        output.writeInt(/* corrections */ 0);
+        output.writeInt(/* deskOrders */ 0);
     }
 
     /** The demand lies between the last claim id and the waits, which are unchanged. */
