@@ -130,10 +130,10 @@ final class LedgerChannels {
         slice.requestedClaim = smallestClaim;
         slice.requestedDemand = totalDemand;
         if (slice.estimate > 0 && slice.allowance > 0) {
-            // The claims may be of estimates too. The bound falls only with a sweep, and the factor saves further
-            // reports.
-            long bound = SaturatingMath.add(SaturatingMath.add(slice.estimate, slice.estimate), requiredAmount);
-            slice.reportedEstimate = Math.max(slice.reportedEstimate, bound);
+            // The factor saves reports. After a miss the bound also falls, because it limits the queue's budget.
+            long parkedAmount = requiredAmount - slice.queuedAmount;
+            long bound = SaturatingMath.add(SaturatingMath.add(slice.estimate, slice.estimate), parkedAmount);
+            slice.reportedEstimate = hasMissed ? bound : Math.max(slice.reportedEstimate, bound);
         }
         long peakClaim = Math.max(slice.peakClaim, hasMissed ? smallestClaim : 0);
         writer.begin(requestEncoder)

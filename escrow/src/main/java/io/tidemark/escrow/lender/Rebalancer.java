@@ -1,6 +1,7 @@
 package io.tidemark.escrow.lender;
 
 import io.tidemark.escrow.policy.AllocationPolicy;
+import io.tidemark.escrow.policy.RefillTime;
 import io.tidemark.escrow.policy.SaturatingMath;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.reference.model.MarginMath;
@@ -24,6 +25,8 @@ final class Rebalancer {
 
     /** How long a denial waits for engines to decide the orders that hold the funds. After it they count as accepted. */
     private static final long PROVISIONAL_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long MAX_QUEUE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final FundsTargets targets;
     private final HolderChannels holders;
@@ -51,6 +54,7 @@ final class Rebalancer {
             denialTimeNs = denyRequests(pool, bound);
             // A trim cannot recover that much.
             isSweepDue |= getStalledBacklog(pool) > Math.max(pool.getGrantable(), bound / 2);
+            isSweepDue |= pool.getBacklog() > bound && pool.requests.stream().anyMatch(this::hasOverdueQueue);
             granter.grantRequests(pool, /* isExact= */ isSweepDue || nowNs < pool.exhaustedUntilNs, nowNs);
         }
         if (!isSweepDue) {
@@ -115,6 +119,13 @@ final class Rebalancer {
             }
         }
         return sweepTimeNs;
+    }
+
+    /** Such a queue waits for releases to use up its budget, which a sweep lowers to what is really free. */
+    private boolean hasOverdueQueue(WaitingRequest request) {
+        return request.smallestClaim > 0
+                && nowNs - request.getClaimTimeNs()
+                        > MAX_QUEUE_AGE_NS + RefillTime.ROUND_TRIPS_PER_DECISION * request.getRoundTripNs();
     }
 
     /** Returns what the holders with parked claims lack, or 0 while released credit keeps arriving. */

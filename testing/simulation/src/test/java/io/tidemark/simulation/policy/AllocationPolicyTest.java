@@ -170,13 +170,10 @@ class AllocationPolicyTest {
                 .hasSizeGreaterThan(500)
                 .containsOnly(Reason.INSUFFICIENT_FUNDS);
         // A growing queue reaches 500 ms, the shortest lifetime of a quote.
-        assertThat(trial.getResponseLatency(100)).isLessThan(Duration.ofMillis(400));
+        assertThat(trial.getResponseLatency(100)).isLessThan(Duration.ofMillis(200));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B541: the slowest response takes 140 to 350 ms, depending on the seed",
-            withExceptions = AssertionError.class)
     void marketMakerBeyondItsCreditGetsEveryResponseWithin200Milliseconds() {
         for (int seed = 1; seed <= 12; seed++) {
             assertThat(runTrialBeyondCredit(seed).getResponseLatency(100)).isLessThan(Duration.ofMillis(200));
