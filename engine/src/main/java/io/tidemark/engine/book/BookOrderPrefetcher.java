@@ -7,6 +7,7 @@ import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.ForwardedCancelDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
+import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.replication.entry.InputCursor;
 import io.tidemark.replication.entry.WindowPrefetcher;
@@ -31,7 +32,12 @@ public final class BookOrderPrefetcher extends WindowPrefetcher {
     private final int[] gateways = new int[WINDOW_LENGTH];
     private final long[] keys = new long[WINDOW_LENGTH];
     private final int[] candidateSlots = new int[WINDOW_LENGTH];
+
+    /** The new price of a replace, or {@code NO_PRICE}. */
+    private final long[] newPrices = new long[WINDOW_LENGTH];
+
     private int searchCount;
+    private int newOrderCount;
 
     private final int[] neighbourSlots = new int[2 * WINDOW_LENGTH];
     private int neighbourCount;
@@ -54,18 +60,19 @@ public final class BookOrderPrefetcher extends WindowPrefetcher {
         switch (Messages.getTemplateId(buffer, offset)) {
             case PlaceOrderDecoder.TEMPLATE_ID -> addNewOrder(sourceGroup, wrapDecoder(place, buffer, offset));
             case RemoveOrderDecoder.TEMPLATE_ID ->
-                addSearch(sourceGroup, wrapDecoder(remove, buffer, offset).orderKey());
+                addSearch(sourceGroup, wrapDecoder(remove, buffer, offset).orderKey(), Messages.NO_PRICE);
             case ForwardedCancelDecoder.TEMPLATE_ID ->
-                addSearch(wrapDecoder(cancel, buffer, offset).gateway(), cancel.orderKey());
+                addSearch(wrapDecoder(cancel, buffer, offset).gateway(), cancel.orderKey(), Messages.NO_PRICE);
             case AmendOrderDecoder.TEMPLATE_ID ->
-                addSearch(sourceGroup, wrapDecoder(amend, buffer, offset).orderKey());
+                addSearch(sourceGroup, wrapDecoder(amend, buffer, offset).orderKey(), amend.price());
             default -> {}
         }
     }
 
     @Override
     protected void loadWindow() {
-        loadedValues += pool.loadFreeRecords(bookPrefetcher.getOrderCount());
+        loadedValues += pool.loadFreeRecords(newOrderCount);
+        newOrderCount = 0;
         for (int index = 0; index < searchCount; index++) {
             candidateSlots[index] = orders.getFirstInBucket(gateways[index], keys[index]);
         }
@@ -78,12 +85,14 @@ public final class BookOrderPrefetcher extends WindowPrefetcher {
     }
 
     private void addNewOrder(int gateway, PlaceOrderDecoder order) {
-        bookPrefetcher.addOrder(order);
-        addSearch(gateway, order.orderKey());
+        newOrderCount++;
+        bookPrefetcher.addOrder(order.account(), order.contract(), order.sideRaw() == Side.BUY.value(), order.price());
+        addSearch(gateway, order.orderKey(), Messages.NO_PRICE);
     }
 
-    private void addSearch(int gateway, long key) {
+    private void addSearch(int gateway, long key, long newPrice) {
         gateways[searchCount] = gateway;
+        newPrices[searchCount] = newPrice;
         keys[searchCount++] = key;
     }
 
@@ -102,8 +111,14 @@ public final class BookOrderPrefetcher extends WindowPrefetcher {
             if (candidate.moveTo(candidateSlots[index]).getKey() == keys[index]) {
                 neighbourSlots[neighbourCount++] = candidate.getPrevious();
                 neighbourSlots[neighbourCount++] = candidate.getNext();
+                bookPrefetcher.addDeparture(candidate);
+                if (newPrices[index] != Messages.NO_PRICE) {
+                    bookPrefetcher.addOrder(
+                            candidate.getAccount(), candidate.getContract(), candidate.isBuy(), newPrices[index]);
+                }
             } else if (candidate.getNextInBucket() != BookOrderPool.NO_SLOT) {
                 candidateSlots[remainingCount] = candidate.getNextInBucket();
+                newPrices[remainingCount] = newPrices[index];
                 keys[remainingCount++] = keys[index];
             }
         }

@@ -2,12 +2,10 @@ package io.tidemark.engine.book;
 
 import static io.tidemark.engine.book.BookOrderPrefetcher.WINDOW_LENGTH;
 
-import io.tidemark.protocol.wire.PlaceOrderDecoder;
-import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.settings.ExchangeSettings;
 
-/** The part of {@link BookOrderPrefetcher} that loads where new orders will rest or trade. */
+/** The part of {@link BookOrderPrefetcher} that loads the price levels that orders leave, and where they will rest or trade. */
 final class BookPrefetcher {
     private final BookOrderPool pool;
     private final BookOrder maker;
@@ -18,8 +16,11 @@ final class BookPrefetcher {
     private final int[] contracts = new int[WINDOW_LENGTH];
     private final boolean[] isBuyByOrder = new boolean[WINDOW_LENGTH];
     private final long[] prices = new long[WINDOW_LENGTH];
-    private final PriceLevel[] levels = new PriceLevel[WINDOW_LENGTH];
+    private final int[] lastSlots = new int[WINDOW_LENGTH];
     private int orderCount;
+
+    private final int[] departedLevels = new int[WINDOW_LENGTH];
+    private int departureCount;
 
     BookPrefetcher(BookOrderPool pool, Books books, ExchangeSettings settings) {
         this.pool = pool;
@@ -28,28 +29,37 @@ final class BookPrefetcher {
         this.settings = settings;
     }
 
-    int getOrderCount() {
-        return orderCount;
+    /** Adds an order that arrives at {@code price}, as a new one or by a replace. */
+    void addOrder(int account, int contract, boolean isBuy, long price) {
+        accounts[orderCount] = account;
+        contracts[orderCount] = contract;
+        isBuyByOrder[orderCount] = isBuy;
+        prices[orderCount++] = price;
     }
 
-    void addOrder(PlaceOrderDecoder order) {
-        accounts[orderCount] = order.account();
-        contracts[orderCount] = order.contract();
-        isBuyByOrder[orderCount] = order.sideRaw() == Side.BUY.value();
-        prices[orderCount++] = order.price();
+    /** Adds an order that leaves its price. Only the first and the last one change their level. */
+    void addDeparture(BookOrder order) {
+        if (order.getPrevious() == BookOrderPool.NO_SLOT || order.getNext() == BookOrderPool.NO_SLOT) {
+            departedLevels[departureCount++] = Books.toCacheIndex(order.getContract(), order.isBuy(), order.getPrice());
+        }
     }
 
     /** Empties the window, and returns a meaningless sum. */
     long loadWindow() {
         long sum = 0;
         for (int index = 0; index < orderCount; index++) {
-            levels[index] = books.getCachedLevel(contracts[index], isBuyByOrder[index], prices[index]);
-            sum += levels[index].sideIndex
-                    + levels[index].lastSlot
-                    + books.loadSide(contracts[index], !isBuyByOrder[index]);
+            PriceLevel level =
+                    books.getCachedLevel(Books.toCacheIndex(contracts[index], isBuyByOrder[index], prices[index]));
+            lastSlots[index] = level.lastSlot;
+            sum += level.sideIndex + books.loadSide(contracts[index], !isBuyByOrder[index]);
         }
+        for (int index = 0; index < departureCount; index++) {
+            PriceLevel level = books.getCachedLevel(departedLevels[index]);
+            sum += level.sideIndex + level.lastSlot;
+        }
+        departureCount = 0;
         for (int index = 0; index < orderCount; index++) {
-            sum += BookOrder.loadLinks(pool, levels[index].lastSlot);
+            sum += BookOrder.loadLinks(pool, lastSlots[index]);
         }
         sum += loadTrades();
         orderCount = 0;

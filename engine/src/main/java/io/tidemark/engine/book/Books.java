@@ -95,8 +95,8 @@ public final class Books {
     }
 
     /** For prefetching: returns the level that {@link #addOrder} will try first, which may be that of another price. */
-    PriceLevel getCachedLevel(int contract, boolean isBuy, long price) {
-        return cachedLevels[toCacheIndex(toSideIndex(contract, isBuy), price)];
+    PriceLevel getCachedLevel(int cacheIndex) {
+        return cachedLevels[cacheIndex];
     }
 
     /** For prefetching: reads one side of a book, and returns a meaningless value. */
@@ -131,6 +131,10 @@ public final class Books {
 
     private static int toSideIndex(int contract, boolean isBuy) {
         return 2 * contract + (isBuy ? 0 : 1);
+    }
+
+    static int toCacheIndex(int contract, boolean isBuy, long price) {
+        return toCacheIndex(toSideIndex(contract, isBuy), price);
     }
 
     private static int toCacheIndex(int sideIndex, long price) {

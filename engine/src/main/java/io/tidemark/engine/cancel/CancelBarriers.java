@@ -27,13 +27,13 @@ final class CancelBarriers {
     /** What the next notice of each scope retracts: by client id, the end of its request ids. */
     private final Map<CancelScope, Map<Long, Long>> unsentRetractions = new LinkedHashMap<>();
 
-    CancelBarriers(int gateway, MessageWriter writer) {
+    /** By gateway, whether it has a scope. The barriers of all gateways share it, so that a new order reads no map. */
+    private final boolean[] hasScopes;
+
+    CancelBarriers(int gateway, boolean[] hasScopes, MessageWriter writer) {
+        this.hasScopes = hasScopes;
         this.gateway = gateway;
         this.writer = writer;
-    }
-
-    boolean isEmpty() {
-        return scopes.isEmpty();
     }
 
     boolean containsScope(CancelScope scope) {
@@ -52,6 +52,7 @@ final class CancelBarriers {
     void addScope(CancelScope scope) {
         boolean isOutstanding = containsScope(scope);
         scopes.put(scope, isOutstanding);
+        hasScopes[gateway] = true;
         if (!isOutstanding) {
             Objects.requireNonNullElse(unsentRetractions.remove(scope), Map.<Long, Long>of())
                     .forEach((clientId, endRequestId) -> writer.send(
@@ -74,6 +75,7 @@ final class CancelBarriers {
         if (Boolean.TRUE.equals(scopes.remove(scope))) {
             addScope(scope);
         }
+        hasScopes[gateway] = !scopes.isEmpty();
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -95,6 +97,7 @@ final class CancelBarriers {
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(
                 input, () -> scopes.put(new CancelScope(input.readInt(), input.readInt()), input.readBoolean()));
+        hasScopes[gateway] = !scopes.isEmpty();
         Snapshots.readEach(input, () -> {
             var scope = new CancelScope(input.readInt(), input.readInt());
             Snapshots.readEach(input, () -> addRetraction(scope, input.readLong(), input.readLong()));

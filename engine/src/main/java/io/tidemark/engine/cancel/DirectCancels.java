@@ -36,6 +36,7 @@ public final class DirectCancels {
 
     // By gateway.
     private final CancelBarriers[] barriers;
+    private final boolean[] hasScopes;
     private final long[] lossCounts;
 
     /** Whether an order with cancel on disconnect has been placed since the last loss. */
@@ -44,16 +45,17 @@ public final class DirectCancels {
     public DirectCancels(int gatewayCount, ExchangeSettings settings, BulkCancels cancels, MessageWriter writer) {
         this.settings = settings;
         this.cancels = cancels;
+        hasScopes = new boolean[gatewayCount];
         barriers = new CancelBarriers[gatewayCount];
-        Arrays.setAll(barriers, gateway -> new CancelBarriers(gateway, writer));
+        Arrays.setAll(barriers, gateway -> new CancelBarriers(gateway, hasScopes, writer));
         lossCounts = new long[gatewayCount];
         watched = new boolean[gatewayCount];
     }
 
     /** Notes an order that arrives, and returns why it must end at once, or {@code NONE}. */
     public Reason checkOrder(BookOrder order) {
-        CancelBarriers gatewayBarriers = barriers[order.getGateway()];
-        if (!gatewayBarriers.isEmpty()) {
+        if (hasScopes[order.getGateway()]) {
+            CancelBarriers gatewayBarriers = barriers[order.getGateway()];
             int member = settings.getReferenceData().getAccountMember(order.getAccount());
             if (gatewayBarriers.containsScope(new CancelScope(member, CancelScope.ANY))
                     || gatewayBarriers.containsScope(new CancelScope(member, order.getAccount()))) {
@@ -144,9 +146,7 @@ public final class DirectCancels {
 
     /** Returns whether {@code group} is a gateway that was lost and has not acknowledged the notice of that loss. */
     public boolean isLost(int group) {
-        return group < barriers.length
-                && !barriers[group].isEmpty()
-                && barriers[group].containsScope(CancelScope.ON_DISCONNECT);
+        return group < barriers.length && hasScopes[group] && barriers[group].containsScope(CancelScope.ON_DISCONNECT);
     }
 
     public long getLossCount(int gateway) {

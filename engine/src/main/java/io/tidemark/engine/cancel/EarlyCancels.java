@@ -13,24 +13,31 @@ import java.util.stream.Stream;
 public final class EarlyCancels {
     private final List<NavigableSet<Long>> keysByGateway;
 
+    /** Whether each gateway has a key, so that a new order reads no set. */
+    private final boolean[] hasKeys;
+
     public EarlyCancels(int gatewayCount) {
         keysByGateway = Stream.<NavigableSet<Long>>generate(TreeSet::new)
                 .limit(gatewayCount)
                 .toList();
+        hasKeys = new boolean[gatewayCount];
     }
 
     public void addCancel(int gateway, long orderKey) {
         keysByGateway.get(gateway).add(orderKey);
+        hasKeys[gateway] = true;
     }
 
     /** Returns whether the order that arrives now is cancelled. Orders arrive by ascending key, so lower keys are dropped too. */
     public boolean takeCancel(int gateway, long orderKey) {
-        NavigableSet<Long> keys = keysByGateway.get(gateway);
-        if (keys.isEmpty()) {
+        if (!hasKeys[gateway]) {
             return false;
         }
+        NavigableSet<Long> keys = keysByGateway.get(gateway);
         keys.headSet(orderKey).clear();
-        return keys.remove(orderKey);
+        boolean isCancelled = keys.remove(orderKey);
+        hasKeys[gateway] = !keys.isEmpty();
+        return isCancelled;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -40,8 +47,9 @@ public final class EarlyCancels {
     }
 
     public void readSnapshot(DataInput input) throws IOException {
-        for (NavigableSet<Long> keys : keysByGateway) {
-            Snapshots.readEach(input, () -> keys.add(input.readLong()));
+        for (int index = 0; index < hasKeys.length; index++) {
+            int gateway = index;
+            Snapshots.readEach(input, () -> addCancel(gateway, input.readLong()));
         }
     }
 }
