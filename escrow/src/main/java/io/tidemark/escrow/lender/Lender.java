@@ -281,7 +281,7 @@ public final class Lender {
     /** Changes the withheld credit of a loan, unless that is reclaimed. The caller includes the sum in {@link #setTargets}. */
     public void addWithheldCredit(Pool pool, int holder, int epoch, long amount) {
         if (epoch >= firstUnreclaimedEpoch[holder]) {
-            getOrAddLoan(pool, holder, epoch).withheldCredit += amount;
+            pool.addWithheldCredit(getOrAddLoan(pool, holder, epoch), amount);
             markDirty(pool);
         }
     }
@@ -456,8 +456,7 @@ public final class Lender {
                 pool.fenceEpoch(loan);
                 if (loan.epoch < firstUnreclaimedEpoch[loan.holder]) {
                     Invariant.check(loan.outstanding >= 0, "all closing fills precede the reclaim", pool.resource);
-                    pool.lendCredit(loan, -loan.outstanding);
-                    pool.loans.remove(index);
+                    pool.reclaimLoan(index);
                 }
             }
         }

@@ -9,6 +9,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Pool {
     private static final int CLAIM_DECAY_DIVISOR = 16;
+    private static final short[] NO_HINTS = {};
 
     final long resource;
     final List<Loan> loans;
@@ -30,6 +32,12 @@ public final class Pool {
     private long settled;
     private long settledTarget;
     private long free;
+
+    /** The sum over the loans. */
+    private long withheldCredit;
+
+    /** By holder, the index at which {@link #findLoan} last found its loan. A cache, so it is not in snapshots. */
+    private short[] loanIndexHints = NO_HINTS;
 
     /** The amount that a withdrawal keeps from being granted. */
     long hold;
@@ -84,17 +92,18 @@ public final class Pool {
         return hold;
     }
 
+    /** Returns whether the pool awaits {@link Lender#endEntry}. */
+    public boolean isDirty() {
+        return isDirty;
+    }
+
     public long getBlocked() {
         return blocked;
     }
 
     /** Returns the part of the close reserves that the settled amount includes. */
     public long getWithheldCredit() {
-        long total = 0;
-        for (int index = 0; index < loans.size(); index++) {
-            total += loans.get(index).withheldCredit;
-        }
-        return total;
+        return withheldCredit;
     }
 
     public long getWithheldCredit(int holder) {
@@ -278,15 +287,34 @@ public final class Pool {
         return Math.max(0, free - hold - blocked);
     }
 
+    /** Takes constant time if the previous call for {@code holder} found the same loan. */
     @Nullable
     Loan findLoan(int holder, int epoch) {
-        for (int index = 0; index < loans.size(); index++) {
+        if (holder >= loanIndexHints.length) {
+            loanIndexHints = Arrays.copyOf(loanIndexHints, Math.max(holder + 1, loans.size()));
+        }
+        int index = loanIndexHints[holder];
+        for (int remainingCount = loans.size(); remainingCount > 0; remainingCount--, index++) {
+            index = index < loans.size() ? index : 0;
             Loan loan = loans.get(index);
             if (loan.holder == holder && loan.epoch == epoch) {
+                loanIndexHints[holder] = (short) index;
                 return loan;
             }
         }
         return null;
+    }
+
+    void addWithheldCredit(Loan loan, long amount) {
+        loan.withheldCredit += amount;
+        withheldCredit += amount;
+    }
+
+    /** Returns all credit of the loan at {@code index} to the pool, and removes the loan. */
+    void reclaimLoan(int index) {
+        Loan loan = loans.remove(index);
+        lendCredit(loan, -loan.outstanding);
+        withheldCredit -= loan.withheldCredit;
     }
 
     /** Moves {@code amount} from the pool to {@code loan}, or back if it is negative. */
@@ -383,7 +411,9 @@ public final class Pool {
         int loanCount = input.readInt();
         Pool pool = new Pool(resource, capacity, settled, loanCount);
         for (int index = 0; index < loanCount; index++) {
-            pool.loans.add(Loan.readSnapshot(input));
+            Loan loan = Loan.readSnapshot(input);
+            pool.loans.add(loan);
+            pool.withheldCredit += loan.withheldCredit;
         }
         pool.free -= pool.getOutstanding();
         pool.capacityTarget = input.readLong();

@@ -157,6 +157,10 @@ public final class FundsMonitor {
             return;
         }
         for (LedgerMember member : members.listMembers()) {
+            // A loan falls only by a return, a fill, a confirmation or a reclaim, and each makes its pool dirty.
+            if (!isNewInterval && !shard.getFundsPool(member).isDirty()) {
+                continue;
+            }
             long lentCredit = exposures.sumExposedCredit(member);
             if (isNewInterval || lentCredit < member.exposedCredit) {
                 member.exposedCredit = lentCredit;
