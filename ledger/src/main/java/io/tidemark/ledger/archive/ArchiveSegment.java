@@ -35,6 +35,9 @@ public final class ArchiveSegment {
     private final Int2IntHashMap previousFieldCounts = new Int2IntHashMap(/* missingValue= */ 0);
     private long byteCount;
 
+    /** A cache of {@link #computeFingerprint}, which the thread that writes the file usually fills. */
+    private volatile long fingerprint = NO_FINGERPRINT;
+
     public ArchiveSegment(int number) {
         this.number = number;
     }
@@ -83,8 +86,11 @@ public final class ArchiveSegment {
         byteCount += (long) fields.length * Long.BYTES;
     }
 
-    /** Returns a hash of the records. It tells a file of this history from one with the same number, such as one from before a restore. */
+    /** Returns a hash of a complete segment's records. It tells a file of this history from one with the same number, such as one from before a restore. */
     public long computeFingerprint() {
+        if (fingerprint != NO_FINGERPRINT) {
+            return fingerprint;
+        }
         long hash = number;
         for (int key : listStreamKeys()) {
             hash = addToHash(hash, key);
@@ -92,7 +98,8 @@ public final class ArchiveSegment {
                 hash = addToHash(hash, fields.get());
             }
         }
-        return hash | 1;
+        fingerprint = hash | 1;
+        return fingerprint;
     }
 
     private static long addToHash(long hash, long value) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class ArchiveState {
     public static final int DEFAULT_SEGMENT_BYTES = 4 << 20;
 
+    /** Stands for the fingerprint of a pending segment, whose computation would add a millisecond to an entry. A fingerprint is odd. */
+    private static final long DEFERRED_FINGERPRINT = 2;
+
     private final NavigableMap<Integer, ArchiveDay> days = new TreeMap<>();
     private final List<ArchiveSegment> pendingSegments = new ArrayList<>();
 
@@ -64,6 +67,12 @@ public final class ArchiveState {
     }
 
     public void applyCheckpoint(ArchiveCheckpointDecoder checkpoint) {
+        for (ArchiveSegment segment : pendingSegments) {
+            int index = segment.getNumber() - getFirstFingerprintSegment();
+            if (index >= 0 && segment.getNumber() < checkpoint.storedSegmentEnd()) {
+                fingerprints.setLong(index, resolveFingerprint(index));
+            }
+        }
         pendingSegments.removeIf(segment -> segment.getNumber() < checkpoint.storedSegmentEnd());
         days.headMap(Math.min(checkpoint.firstTradingDay(), days.lastKey())).clear();
         segmentBytes = checkpoint.segmentBytes();
@@ -120,7 +129,7 @@ public final class ArchiveState {
     /** Returns what the file of a sealed segment must contain, or {@link ArchiveSegment#NO_FINGERPRINT} if that is unknown. */
     public long getFingerprint(int number) {
         int index = number - getFirstFingerprintSegment();
-        return index >= 0 && index < fingerprints.size() ? fingerprints.getLong(index) : ArchiveSegment.NO_FINGERPRINT;
+        return index >= 0 && index < fingerprints.size() ? resolveFingerprint(index) : ArchiveSegment.NO_FINGERPRINT;
     }
 
     public int getSegmentBytes() {
@@ -132,7 +141,10 @@ public final class ArchiveState {
         Snapshots.writeEach(output, days.values(), day -> day.writeSnapshot(output));
         Snapshots.writeEach(output, pendingSegments, segment -> segment.writeSnapshot(output));
         openSegment.writeSnapshot(output);
-        Snapshots.writeEach(output, fingerprints, output::writeLong);
+        output.writeInt(fingerprints.size());
+        for (int index = 0; index < fingerprints.size(); index++) {
+            output.writeLong(resolveFingerprint(index));
+        }
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -150,9 +162,16 @@ public final class ArchiveState {
         return getSealedSegmentEnd() - fingerprints.size();
     }
 
+    private long resolveFingerprint(int index) {
+        long fingerprint = fingerprints.getLong(index);
+        return fingerprint == DEFERRED_FINGERPRINT
+                ? getSegment(getFirstFingerprintSegment() + index).computeFingerprint()
+                : fingerprint;
+    }
+
     private void sealSegment() {
         pendingSegments.add(openSegment);
-        fingerprints.addLong(openSegment.computeFingerprint());
+        fingerprints.addLong(DEFERRED_FINGERPRINT);
         openSegment = openSegment.createSuccessor();
     }
 }

@@ -168,7 +168,7 @@ public final class Archiver implements ReplicaExtension {
         ArchiveSegment segment = archive.getSegment(number);
         directory.storeFile(
                 number,
-                archive.getFingerprint(number),
+                segment::computeFingerprint,
                 () -> SegmentFile.encodeSegment(segment),
                 isStored -> {
                     if (!isStored) {

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
@@ -106,15 +107,15 @@ final class SegmentDirectory {
      * @param completion receives false, with nothing stored, if {@code content} is not an intact file of that segment
      */
     void storeFile(int number, long fingerprint, Content content, Consumer<Boolean> completion) {
-        storeFile(number, fingerprint, content, completion, error -> {
+        storeFile(number, () -> fingerprint, content, completion, error -> {
             throw new StorageException(disk, error);
         });
     }
 
-    /** Passes an I/O error to {@code failureHandler} instead of {@code completion}. The segment may be stored again. */
+    /** Passes an I/O error to {@code failureHandler} instead of {@code completion}. The segment may be stored again. Both suppliers run on the disk's thread. */
     void storeFile(
             int number,
-            long fingerprint,
+            LongSupplier fingerprint,
             Content content,
             Consumer<Boolean> completion,
             Consumer<IOException> failureHandler) {
@@ -122,7 +123,7 @@ final class SegmentDirectory {
         var failure = new AtomicReference<@Nullable IOException>();
         Disk.Task write = () -> {
             try {
-                storedLength.set(writeFile(number, fingerprint, content.getBytes()));
+                storedLength.set(writeFile(number, fingerprint.getAsLong(), content.getBytes()));
             } catch (IOException error) {
                 failure.set(error);
                 disk.deleteFile(TEMPORARY_NAME);
