@@ -4,6 +4,7 @@ import io.tidemark.reference.model.MarginMath;
 import io.tidemark.reference.model.PortfolioTerms;
 import io.tidemark.reference.model.Spread;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The totals of one portfolio in each of its products, and the requirement that follows from them (docs/formats.md).
@@ -12,6 +13,12 @@ import java.util.Arrays;
  * several <em>variants</em> of its totals, of which one is selected. Selecting another takes constant time. Not thread-safe.
  */
 public final class ProductTotals {
+    /** Receives one leg of a spread: the product's index, and the part of its absolute {@code delta} that the spread uses. */
+    @FunctionalInterface
+    public interface LegListener {
+        void onLeg(int index, long creditRate, long usedDelta, long delta);
+    }
+
     // The fields of a variant.
     private static final int GROSS_CENTS = 0;
     private static final int SIGNED_SCAN_CENTS = 1;
@@ -115,6 +122,10 @@ public final class ProductTotals {
         return indexesByProduct[product];
     }
 
+    public int getProductCount() {
+        return productCount;
+    }
+
     public int getSpreadCount() {
         return spreadCount;
     }
@@ -142,57 +153,71 @@ public final class ProductTotals {
     /** Returns the scans and calendar charges less the credits. The gross margin must be below {@code Long.MAX_VALUE}. */
     public long computeNetRequirement() {
         long scanCents = 0;
-        long calendarCents = 0;
+        for (int index = 0; index < productCount; index++) {
+            scanCents += Math.abs(variants[selectedOffsets[index] + SIGNED_SCAN_CENTS]);
+        }
+        return addSaturated(scanCents - computeCredits(), computeCalendarCharge());
+    }
+
+    /** Returns the sum of the products' calendar charges in cents, or {@code Long.MAX_VALUE}. */
+    public long computeCalendarCharge() {
+        long cents = 0;
         for (int index = 0; index < productCount; index++) {
             int offset = selectedOffsets[index];
-            long longDelta = variants[offset + LONG_DELTA];
-            long shortDelta = variants[offset + SHORT_DELTA];
-            scanCents += Math.abs(variants[offset + SIGNED_SCAN_CENTS]);
-            calendarCents = addSaturated(
-                    calendarCents,
-                    MarginMath.multiplySaturated(
-                            terms.calendarCharges[products[index]], Math.min(longDelta, shortDelta)));
-            remainingDeltas[index] = longDelta - shortDelta;
+            long offsetDelta = Math.min(variants[offset + LONG_DELTA], variants[offset + SHORT_DELTA]);
+            cents = addSaturated(
+                    cents, MarginMath.multiplySaturated(terms.calendarCharges[products[index]], offsetDelta));
         }
-        return addSaturated(scanCents - consumeSpreads(), calendarCents);
+        return cents;
     }
 
     /** Returns the credits that {@link #computeNetRequirement} subtracts. */
     public long computeCredits() {
+        return consumeSpreads(/* listener= */ null);
+    }
+
+    /** Passes both legs of each spread that the deltas form to {@code listener}. */
+    public void visitLegs(LegListener listener) {
+        consumeSpreads(listener);
+    }
+
+    /** Returns whether the product's scan is below its gross margin. */
+    public boolean hasOffsettingLots(int index) {
+        int offset = selectedOffsets[index];
+        return Math.abs(variants[offset + SIGNED_SCAN_CENTS]) < variants[offset + GROSS_CENTS];
+    }
+
+    /** Forms spreads in priority order. Returns their total credit in cents, or 0 if their legs go to {@code listener}. */
+    private long consumeSpreads(@Nullable LegListener listener) {
         for (int index = 0; index < productCount; index++) {
             int offset = selectedOffsets[index];
             remainingDeltas[index] = variants[offset + LONG_DELTA] - variants[offset + SHORT_DELTA];
         }
-        return consumeSpreads();
-    }
-
-    /** Forms spreads in priority order and returns their total credit in cents. */
-    private long consumeSpreads() {
         long creditCents = 0;
         for (int position = 0; position < spreadCount; position++) {
             Spread spread = getSpread(position);
             int indexA = indexesByProduct[spread.productA()];
             int indexB = indexesByProduct[spread.productB()];
-            long deltaA = remainingDeltas[indexA];
-            long deltaB = remainingDeltas[indexB];
-            if (Long.signum(deltaA) * Long.signum(deltaB) < 0) {
-                long count = Math.min(Math.abs(deltaA) / spread.ratioA(), Math.abs(deltaB) / spread.ratioB());
-                creditCents += consumeDelta(indexA, count * spread.ratioA(), spread.creditRate());
-                creditCents += consumeDelta(indexB, count * spread.ratioB(), spread.creditRate());
+            long count = spread.computeCount(remainingDeltas[indexA], remainingDeltas[indexB]);
+            if (count > 0) {
+                creditCents += consumeDelta(indexA, count * spread.ratioA(), spread.creditRate(), listener);
+                creditCents += consumeDelta(indexB, count * spread.ratioB(), spread.creditRate(), listener);
             }
         }
         return creditCents;
     }
 
-    /** Takes {@code usedDelta} out of a product's remaining delta and returns the credit that it earns. */
-    private long consumeDelta(int index, long usedDelta, long creditRate) {
+    /** Takes {@code usedDelta} out of a product's remaining delta. */
+    private long consumeDelta(int index, long usedDelta, long creditRate, @Nullable LegListener listener) {
         int offset = selectedOffsets[index];
         remainingDeltas[index] -= Long.signum(remainingDeltas[index]) * usedDelta;
+        long delta = Math.abs(variants[offset + LONG_DELTA] - variants[offset + SHORT_DELTA]);
+        if (listener != null) {
+            listener.onLeg(index, creditRate, usedDelta, delta);
+            return 0;
+        }
         return MarginMath.computeSpreadCredit(
-                creditRate,
-                usedDelta,
-                Math.abs(variants[offset + SIGNED_SCAN_CENTS]),
-                Math.abs(variants[offset + LONG_DELTA] - variants[offset + SHORT_DELTA]));
+                creditRate, usedDelta, Math.abs(variants[offset + SIGNED_SCAN_CENTS]), delta);
     }
 
     private static long addSaturated(long first, long second) {

@@ -110,7 +110,9 @@ public final class Confirmations {
 
     public void onUpgrade() {
         upgradedAccounts.forEachInt(account -> changePositions(
-                members.getAccountMember(account), credits.getOrAddCredit(account), () -> clearPositions(account)));
+                members.getAccountMember(account),
+                credits.getOrAddCredit(account),
+                () -> credits.clearConfirmedLots(account)));
         upgradedAccounts.clear();
     }
 
@@ -127,7 +129,7 @@ public final class Confirmations {
     /** Follows the removal of the account's positions in expired contracts. */
     void onExpiry(LedgerMember member, int account) {
         if (!tryConfirmReclaimedAccount(member, account) && hasExpiredLots(account)) {
-            changePositions(member, credits.getOrAddCredit(account), () -> {});
+            changePositions(member, credits.getOrAddCredit(account), () -> updateExpiredLots(account));
         }
     }
 
@@ -167,7 +169,7 @@ public final class Confirmations {
             return false;
         }
         if (!credits.isConfirmed(account)) {
-            changePositions(member, credits.getOrAddCredit(account), () -> credits.copyReportedPositions(account));
+            changePositions(member, credits.getOrAddCredit(account), () -> copyReportedPositions(account));
         }
         if (credit != null) {
             endReserve(member, credit);
@@ -180,7 +182,7 @@ public final class Confirmations {
         if (epoch > credit.epoch) {
             endReserve(member, credit);
             credit.epoch = epoch;
-            changePositions(member, credit, () -> clearPositions(credit.account));
+            changePositions(member, credit, () -> credits.clearConfirmedLots(credit.account));
         }
     }
 
@@ -194,10 +196,11 @@ public final class Confirmations {
     private void changePositions(LedgerMember member, AccountCredit credit, Runnable change) {
         corrector.addConfirmedCredit(member, credit, /* sign= */ -1);
         change.run();
-        credit.confirmedCreditVersion = AccountCredit.NO_VERSION;
-        credit.hasExpiredLots = hasExpiredLots(credit.account);
+        if (credits.hasExpiredLots(credit.account)) {
+            updateExpiredLots(credit.account);
+        }
         corrector.addConfirmedCredit(member, credit, /* sign= */ 1);
-        credits.onPositionsChanged(member, credit.account);
+        credits.onPositionsChanged(member, credit);
         termsCredits.onPositionsChanged(credit);
         members.markChanged(member);
     }
@@ -206,16 +209,23 @@ public final class Confirmations {
         for (int index = 0; index < lots.size(); index += PENDING_ENTRY_LENGTH) {
             int contract = (int) lots.getLong(index);
             if (contract == ALL_CONTRACTS) {
-                clearPositions(account);
+                credits.clearConfirmedLots(account);
             } else {
-                credits.getConfirmedPositions()
-                        .setLots(account, contract, lots.getLong(index + 1), lots.getLong(index + 2));
+                credits.setConfirmedLots(account, contract, lots.getLong(index + 1), lots.getLong(index + 2));
+                if (shard.getReferenceData().isExpired(contract)) {
+                    credits.setExpiredLots(account, true);
+                }
             }
         }
     }
 
-    private void clearPositions(int account) {
-        credits.getConfirmedPositions().clearLots(account);
+    private void copyReportedPositions(int account) {
+        credits.copyReportedPositions(account);
+        updateExpiredLots(account);
+    }
+
+    private void updateExpiredLots(int account) {
+        credits.setExpiredLots(account, hasExpiredLots(account));
     }
 
     private boolean hasExpiredLots(int account) {

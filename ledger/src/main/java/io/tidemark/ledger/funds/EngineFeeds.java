@@ -73,7 +73,7 @@ public final class EngineFeeds {
                 shard.lender.addFilledFreeze(pool, gateway, fill.epoch(), engine, freeze);
             }
             shard.lender.settleFill(pool, engineGroup, 0, fill.topUpAmount());
-            corrector.applyFill(member, fill);
+            members.applyFill(member, fill);
             confirmations.onFill(member, fill);
         }
     }

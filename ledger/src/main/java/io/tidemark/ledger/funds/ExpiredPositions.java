@@ -4,7 +4,6 @@ import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.ledger.state.LedgerMember;
 import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
-import io.tidemark.ledger.valuation.RevaluationScheduler;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Effect;
@@ -36,7 +35,6 @@ public final class ExpiredPositions {
 
     private final Shard shard;
     private final Members members;
-    private final RevaluationScheduler corrector;
     private final Confirmations confirmations;
     private final UnsafeBuffer fillBuffer =
             new UnsafeBuffer(new byte[Messages.HEADER_LENGTH + FillReportEncoder.BLOCK_LENGTH]);
@@ -48,11 +46,10 @@ public final class ExpiredPositions {
 
     private Consumer<FillReportDecoder> fillListener = fill -> {};
 
-    public ExpiredPositions(Shard shard, Members members, RevaluationScheduler corrector, Confirmations confirmations) {
+    public ExpiredPositions(Shard shard, Members members, Confirmations confirmations) {
         this.confirmations = confirmations;
         this.shard = shard;
         this.members = members;
-        this.corrector = corrector;
     }
 
     public void setFillListener(Consumer<FillReportDecoder> fillListener) {
@@ -108,7 +105,7 @@ public final class ExpiredPositions {
                     .effect(Effect.CLOSE)
                     .reason(Reason.NONE)
                     .wallTimeUs(shard.getWallTimeUs());
-            corrector.applyFill(member, Messages.wrapDecoder(fillDecoder, fillBuffer, 0));
+            members.applyFill(member, Messages.wrapDecoder(fillDecoder, fillBuffer, 0));
             fillListener.accept(fillDecoder);
         }
     }

@@ -72,7 +72,7 @@ public final class Settlement {
         this.members = members;
         this.corrector = corrector;
         this.monitor = monitor;
-        expiredPositions = new ExpiredPositions(shard, members, corrector, confirmations);
+        expiredPositions = new ExpiredPositions(shard, members, confirmations);
         fractions = new ProfitFractions(shard, members);
     }
 

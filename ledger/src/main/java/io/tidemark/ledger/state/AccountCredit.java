@@ -7,7 +7,8 @@ import java.io.IOException;
 
 /** What a shard knows of one account's hedge credit, apart from the confirmed lots. Money is in cents. */
 public final class AccountCredit {
-    public static final long NO_VERSION = -1;
+    static final long NO_VERSION = -1;
+    static final int NOT_LISTED = -1;
 
     public final int account;
 
@@ -26,13 +27,8 @@ public final class AccountCredit {
     /** What the account's fills can release too early, as its gateway has computed it. The pool blocks that amount. */
     public long carriedDeficit;
 
-    /** Whether the confirmed lots include an expired contract. They then earn no credit. */
-    public boolean hasExpiredLots;
-
     // Caches, which are not in snapshots.
-    boolean isListedAsUnconfirmed;
-    long confirmedCredit;
-    public long confirmedCreditVersion = NO_VERSION;
+    int listIndex = NOT_LISTED;
     long creditChange;
     long creditChangeVersion = NO_VERSION;
 
@@ -46,18 +42,12 @@ public final class AccountCredit {
     }
 
     boolean hasInitialState() {
-        return epoch == 0
-                && withheldCredit == 0
-                && retainedMargin == 0
-                && termsCredit == 0
-                && carriedDeficit == 0
-                && !hasExpiredLots;
+        return epoch == 0 && withheldCredit == 0 && retainedMargin == 0 && termsCredit == 0 && carriedDeficit == 0;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(epoch);
         Snapshots.writeLongs(output, withheldCredit, retainedMargin, termsCredit, carriedDeficit);
-        output.writeBoolean(hasExpiredLots);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -66,6 +56,5 @@ public final class AccountCredit {
         retainedMargin = input.readLong();
         termsCredit = input.readLong();
         carriedDeficit = input.readLong();
-        hasExpiredLots = input.readBoolean();
     }
 }

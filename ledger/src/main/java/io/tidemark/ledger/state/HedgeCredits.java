@@ -1,16 +1,17 @@
 package io.tidemark.ledger.state;
 
+import io.tidemark.ledger.hedge.CreditCache;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.exchange.PositionStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.agrona.collections.ArrayListUtil;
+import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,17 +20,29 @@ import org.jspecify.annotations.Nullable;
  * of the reported positions is computed on demand, from the accounts in which the two differ.
  */
 public final class HedgeCredits {
-    private final Supplier<PositionStore> reportedPositions;
+    private PositionStore reportedPositions;
+    private CreditCache reportedCredits;
+
+    /** By account, a copy of the entry counts of {@link #reportedPositions}, so that a pass reads none of its rows. */
+    private final IntArrayList positionCounts = new IntArrayList();
 
     /** An account with lots on only one side has none here. */
     private PositionStore confirmedPositions = new PositionStore();
 
+    private CreditCache confirmedCredits = new CreditCache(confirmedPositions);
+    private final BitSet accountsWithExpiredLots = new BitSet();
     private @Nullable AccountCredit[] creditsByAccount = new AccountCredit[0];
 
-    HedgeCredits(Supplier<PositionStore> reportedPositions) {
-        this.reportedPositions = reportedPositions;
+    HedgeCredits(PositionStore reportedPositions) {
+        setReportedPositions(reportedPositions);
     }
 
+    void setReportedPositions(PositionStore positions) {
+        reportedPositions = positions;
+        reportedCredits = new CreditCache(positions);
+    }
+
+    /** For reads only. */
     public PositionStore getConfirmedPositions() {
         return confirmedPositions;
     }
@@ -50,54 +63,74 @@ public final class HedgeCredits {
         return credit;
     }
 
-    /** Must follow every change of the account's reported or confirmed positions. */
-    public void onPositionsChanged(LedgerMember member, int account) {
-        AccountCredit credit = getOrAddCredit(account);
+    /** Must follow every change of the account's reported lots in {@code contract}. */
+    public void onReportedLotsChanged(LedgerMember member, int account, int contract) {
+        reportedCredits.onPositionChanged(account, contract);
+        updatePositionCount(account);
+        onPositionsChanged(member, getOrAddCredit(account));
+    }
+
+    /** Must follow every change of the account's confirmed positions. */
+    public void onPositionsChanged(LedgerMember member, AccountCredit credit) {
         credit.creditChangeVersion = AccountCredit.NO_VERSION;
-        if (!credit.isListedAsUnconfirmed) {
-            credit.isListedAsUnconfirmed = true;
-            member.unconfirmedAccounts.add(credit);
-        }
+        // A small account is compared now, so that a member's list does not grow with its activity between two passes.
+        boolean isSmall = getPositionCount(credit.account) <= CreditCache.MAX_SMALL_POSITION_COUNT;
+        setListed(member, credit, !isSmall || !isConfirmed(credit.account));
+    }
+
+    /** Returns the number of contracts in which the account has reported lots. */
+    public int getPositionCount(int account) {
+        return account < positionCounts.size() ? positionCounts.getInt(account) : 0;
+    }
+
+    /** Adopts the carried positions of {@code account} as confirmed. */
+    void addCarriedAccount(int account) {
+        updatePositionCount(account);
+        copyReportedPositions(account);
+    }
+
+    public void setConfirmedLots(int account, int contract, long longLots, long shortLots) {
+        confirmedPositions.setLots(account, contract, longLots, shortLots);
+        confirmedCredits.onPositionChanged(account, contract);
+    }
+
+    public void clearConfirmedLots(int account) {
+        confirmedPositions.clearLots(account);
+        confirmedCredits.onPositionsReplaced(account);
     }
 
     /** Makes the confirmed positions of {@code account} those that its gateway has after all reported fills. */
     public void copyReportedPositions(int account) {
-        if (reportedPositions.get().holdsBothSides(account)) {
-            confirmedPositions.copyAccount(reportedPositions.get(), account, account);
-        } else {
-            confirmedPositions.clearLots(account);
+        clearConfirmedLots(account);
+        if (reportedPositions.holdsBothSides(account)) {
+            confirmedPositions.copyAccount(reportedPositions, account, account);
         }
     }
 
     public boolean isConfirmed(int account) {
         return confirmedPositions.getEntryCount(account) == 0
-                ? !reportedPositions.get().holdsBothSides(account)
-                : confirmedPositions.hasEqualLots(reportedPositions.get(), account) && !hasExpiredLots(account);
+                ? !reportedPositions.holdsBothSides(account)
+                : confirmedPositions.hasEqualLots(reportedPositions, account) && !hasExpiredLots(account);
     }
 
+    /** Returns whether the confirmed lots include an expired contract. They then earn no credit. */
+    public boolean hasExpiredLots(int account) {
+        return accountsWithExpiredLots.get(account);
+    }
+
+    public void setExpiredLots(int account, boolean hasExpiredLots) {
+        accountsWithExpiredLots.set(account, hasExpiredLots);
+    }
+
+    /** {@code valuation} must be that of the account's member, or the one to which that member is being revalued. */
     public long computeConfirmedCredit(Valuation valuation, int account) {
-        return confirmedPositions.getEntryCount(account) == 0 || hasExpiredLots(account)
-                ? 0
-                : valuation.computeHedgeCredit(confirmedPositions, account);
+        return hasExpiredLots(account) ? 0 : confirmedCredits.computeCredit(account, valuation.getLotMargins());
     }
 
-    /** Like {@link #computeConfirmedCredit} at the member's valuation, from a cache. */
-    public long getConfirmedCredit(LedgerMember member, AccountCredit credit) {
-        if (credit.confirmedCreditVersion != member.valuation.version) {
-            credit.confirmedCreditVersion = member.valuation.version;
-            credit.confirmedCredit = computeConfirmedCredit(member.valuation, credit.account);
-        }
-        return credit.confirmedCredit;
-    }
-
-    /** Adds {@code sign} times the account's margin at {@code valuation} to {@code sum}. */
+    /** Adds {@code sign} times the account's margin at any {@code valuation} to {@code sum}. */
     public void addMargin(Valuation valuation, int account, int sign, WideSum sum) {
-        PositionStore positions = reportedPositions.get();
-        for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
-            long lots = positions.getEntryLongLots(account, entry) + positions.getEntryShortLots(account, entry);
-            sum.addProduct(sign * lots, valuation.getLotMargin(positions.getEntryContract(account, entry)));
-        }
-        sum.addProduct(-sign, computeConfirmedCredit(valuation, account));
+        valuation.addGrossMargin(reportedPositions, account, sign, sum);
+        sum.addProduct(-sign, hasExpiredLots(account) ? 0 : valuation.computeHedgeCredit(confirmedPositions, account));
     }
 
     long computeRequirement(LedgerMember member) {
@@ -131,8 +164,7 @@ public final class HedgeCredits {
         for (int index = member.unconfirmedAccounts.size() - 1; index >= 0; index--) {
             AccountCredit credit = member.unconfirmedAccounts.get(index);
             if (credit.creditChangeVersion == AccountCredit.NO_VERSION && isConfirmed(credit.account)) {
-                credit.isListedAsUnconfirmed = false;
-                ArrayListUtil.fastUnorderedRemove(member.unconfirmedAccounts, index);
+                setListed(member, credit, false);
             }
         }
         return member.unconfirmedAccounts;
@@ -142,38 +174,63 @@ public final class HedgeCredits {
         confirmedPositions.writeTo(output);
         List<AccountCredit> credits = Arrays.stream(creditsByAccount)
                 .filter(Objects::nonNull)
-                .filter(credit -> !credit.hasInitialState())
+                .filter(credit -> !credit.hasInitialState() || hasExpiredLots(credit.account))
                 .toList();
         Snapshots.writeEach(output, credits, credit -> {
             output.writeInt(credit.account);
             credit.writeSnapshot(output);
+            output.writeBoolean(hasExpiredLots(credit.account));
         });
     }
 
     /** The reported positions must be restored first. */
     public void readSnapshot(DataInput input, List<LedgerMember> members) throws IOException {
         confirmedPositions = PositionStore.readFrom(input);
-        Snapshots.readEach(input, () -> getOrAddCredit(input.readInt()).readSnapshot(input));
+        confirmedCredits = new CreditCache(confirmedPositions);
+        Snapshots.readEach(input, () -> {
+            AccountCredit credit = getOrAddCredit(input.readInt());
+            credit.readSnapshot(input);
+            setExpiredLots(credit.account, input.readBoolean());
+        });
         for (LedgerMember member : members) {
             member.accounts.forEachInt(account -> {
+                updatePositionCount(account);
                 if (!isConfirmed(account)) {
-                    onPositionsChanged(member, account);
+                    setListed(member, getOrAddCredit(account), true);
                 }
+                // Fills the cache, which the slices of the next pass have no time for.
+                computeConfirmedCredit(member.valuation, account);
             });
         }
     }
 
-    private boolean hasExpiredLots(int account) {
-        AccountCredit credit = findCredit(account);
-        return credit != null && credit.hasExpiredLots;
+    private void updatePositionCount(int account) {
+        while (positionCounts.size() <= account) {
+            positionCounts.addInt(0);
+        }
+        positionCounts.setInt(account, reportedPositions.getEntryCount(account));
+    }
+
+    private static void setListed(LedgerMember member, AccountCredit credit, boolean isListed) {
+        List<AccountCredit> list = member.unconfirmedAccounts;
+        if (isListed && credit.listIndex == AccountCredit.NOT_LISTED) {
+            credit.listIndex = list.size();
+            list.add(credit);
+        } else if (!isListed && credit.listIndex != AccountCredit.NOT_LISTED) {
+            AccountCredit last = list.get(list.size() - 1);
+            list.set(credit.listIndex, last);
+            list.remove(list.size() - 1);
+            last.listIndex = credit.listIndex;
+            credit.listIndex = AccountCredit.NOT_LISTED;
+        }
     }
 
     /** Returns the hedge credit of the reported positions less that of the confirmed ones. */
     private long computeCreditChange(LedgerMember member, AccountCredit credit) {
         if (credit.creditChangeVersion != member.valuation.version) {
             credit.creditChangeVersion = member.valuation.version;
-            credit.creditChange = member.valuation.computeHedgeCredit(reportedPositions.get(), credit.account)
-                    - getConfirmedCredit(member, credit);
+            credit.creditChange = reportedCredits.computeCredit(credit.account, member.valuation.getLotMargins())
+                    - computeConfirmedCredit(member.valuation, credit.account);
         }
         return credit.creditChange;
     }

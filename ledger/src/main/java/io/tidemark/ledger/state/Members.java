@@ -34,7 +34,7 @@ public final class Members {
     /** The sums over each member's accounts, stored under the member's index. */
     private PositionStore memberPositions = new PositionStore();
 
-    private final HedgeCredits hedgeCredits = new HedgeCredits(this::getAccountPositions);
+    private final HedgeCredits hedgeCredits;
 
     /** The members whose pools do not reflect their latest fills and confirmations yet. Empty between entries. */
     private final BitSet changedMembers = new BitSet();
@@ -47,6 +47,7 @@ public final class Members {
         this.marks = marks;
         accountPositions = exchange.createPositionStore(
                 account -> shard.isOwnerOf(exchange.referenceData().getAccountMember(account)));
+        hedgeCredits = new HedgeCredits(accountPositions);
         adoptReferenceData();
         for (LedgerMember member : members) {
             member.accounts.forEachInt(account -> addCarriedPositions(member, account));
@@ -139,10 +140,10 @@ public final class Members {
         boolean isLong = isLongSide(fill);
         long lots = getPositionChange(fill);
         member.margin.addProduct(lots, member.valuation.getLotMargin(contract));
-        hedgeCredits.onPositionsChanged(member, account);
         markChanged(member);
         long lotValue = shard.getReferenceData().computeLotValue(contract, fill.price());
         accountPositions.addLots(account, contract, isLong, lots);
+        hedgeCredits.onReportedLotsChanged(member, account, contract);
         memberPositions.addLots(member.index, contract, isLong, lots);
         long gainPerLongLot = member.valuation.getLotValue(contract) - lotValue;
         member.profit.addProduct(isLong ? lots : -lots, gainPerLongLot);
@@ -234,6 +235,7 @@ public final class Members {
     public void readSnapshot(DataInput input, Map<Long, Valuation> readVersions) throws IOException {
         adoptReferenceData();
         accountPositions = PositionStore.readFrom(input);
+        hedgeCredits.setReportedPositions(accountPositions);
         memberPositions = PositionStore.readFrom(input);
         for (LedgerMember member : members) {
             member.readSnapshot(input, shard.getReferenceData(), readVersions);
@@ -241,8 +243,9 @@ public final class Members {
     }
 
     private void addCarriedPositions(LedgerMember member, int account) {
-        hedgeCredits.copyReportedPositions(account);
-        hedgeCredits.addMargin(member.valuation, account, /* sign= */ 1, member.margin);
+        hedgeCredits.addCarriedAccount(account);
+        member.valuation.addGrossMargin(accountPositions, account, /* sign= */ 1, member.margin);
+        member.margin.addProduct(-1, hedgeCredits.computeConfirmedCredit(member.valuation, account));
         for (int entry = 0; entry < accountPositions.getEntryCount(account); entry++) {
             int contract = accountPositions.getEntryContract(account, entry);
             memberPositions.addLots(

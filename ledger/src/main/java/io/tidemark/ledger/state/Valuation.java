@@ -1,5 +1,6 @@
 package io.tidemark.ledger.state;
 
+import io.tidemark.ledger.hedge.LotMargins;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceData;
@@ -28,6 +29,7 @@ public final class Valuation {
     private long[] marginRates;
     private long[] minMargins;
     private PortfolioCalculator calculator;
+    private LotMargins lotMargins;
 
     /** A cache of {@link #applyGatewayTerms}. */
     private final Map<GatewayTerms.Terms, Valuation> valuationsByTerms = new HashMap<>();
@@ -64,6 +66,18 @@ public final class Valuation {
 
     public long getLotValue(int contract) {
         return calculator.getLotValue(contract);
+    }
+
+    /** Adds {@code sign} times the gross margin of one row of {@code positions} to {@code sum}. */
+    public void addGrossMargin(PositionStore positions, int row, int sign, WideSum sum) {
+        for (int entry = 0; entry < positions.getEntryCount(row); entry++) {
+            long lots = positions.getEntryLongLots(row, entry) + positions.getEntryShortLots(row, entry);
+            sum.addProduct(sign * lots, getLotMargin(positions.getEntryContract(row, entry)));
+        }
+    }
+
+    LotMargins getLotMargins() {
+        return lotMargins;
     }
 
     long computeHedgeCredit(PositionStore positions, int account) {
@@ -127,6 +141,7 @@ public final class Valuation {
         for (int contract = 0; contract < marks.length; contract++) {
             calculator.setMark(contract, marks[contract]);
         }
+        lotMargins = new LotMargins(referenceData.portfolioTerms, spreadCount, calculator);
     }
 
     /** Returns {@code current} with the given terms, which may omit its last products and contracts. */

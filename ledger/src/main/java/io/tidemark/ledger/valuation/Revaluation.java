@@ -1,12 +1,11 @@
 package io.tidemark.ledger.valuation;
 
+import io.tidemark.ledger.state.HedgeCredits;
 import io.tidemark.ledger.state.LedgerMember;
 import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Valuation;
 import io.tidemark.ledger.state.WideSum;
-import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.reference.ReferenceData;
-import io.tidemark.reference.exchange.PositionStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -15,16 +14,16 @@ import java.util.Set;
 import org.agrona.collections.MutableLong;
 
 /**
- * Moves one member to a newer {@link Valuation}, possibly over several log entries. The new margin is summed on the
- * side and published together with the new profit, so the member's figures never mix two sets of marks.
+ * Moves one member to a newer {@link Valuation}, possibly over several log entries. The accounts' hedge credits are summed on the
+ * side. The gross margin and the profit are linear, so they follow from the member's totals. All are published together, so the member's figures never mix two sets of marks.
  */
 final class Revaluation {
     final LedgerMember member;
     final Valuation target;
     private final Members members;
 
-    /** Of the first {@link #summedAccountCount} accounts, at {@link #target}. */
-    private final WideSum margin = new WideSum();
+    /** The negated hedge credit of the first {@link #summedAccountCount} accounts, at {@link #target}. */
+    private final WideSum marginOffset = new WideSum();
 
     private int summedAccountCount;
 
@@ -40,16 +39,17 @@ final class Revaluation {
         if (summedAccountCount == 0) {
             cost += members.getMemberPositions().getEntryCount(member.index);
             if (!members.isMarginAffected(member, target)) {
-                margin.copyFrom(member.margin);
+                marginOffset.copyFrom(member.margin);
+                addGrossMargin(member.valuation, /* sign= */ -1, marginOffset);
                 summedAccountCount = member.accounts.size();
                 return cost;
             }
         }
-        PositionStore positions = members.getAccountPositions();
+        HedgeCredits credits = members.getHedgeCredits();
         do {
             int account = member.accounts.getInt(summedAccountCount++);
-            members.getHedgeCredits().addMargin(target, account, /* sign= */ 1, margin);
-            cost += 1 + positions.getEntryCount(account);
+            marginOffset.addProduct(-1, credits.computeConfirmedCredit(target, account));
+            cost += 1 + credits.getPositionCount(account);
             accountCounter.increment();
         } while (cost < maxCost && !isSummed());
         return cost;
@@ -59,17 +59,9 @@ final class Revaluation {
         return summedAccountCount == member.accounts.size();
     }
 
-    /** Applies a fill of the member, also to the partial sum if that already includes the account. */
-    void applyFill(FillReportDecoder fill) {
-        members.applyFill(member, fill);
-        if (isSummed(fill.account())) {
-            margin.addProduct(Members.getPositionChange(fill), target.getLotMargin(fill.contract()));
-        }
-    }
-
     void addConfirmedCredit(int account, int sign) {
         if (isSummed(account)) {
-            margin.addProduct(-sign, members.getHedgeCredits().computeConfirmedCredit(target, account));
+            marginOffset.addProduct(-sign, members.getHedgeCredits().computeConfirmedCredit(target, account));
         }
     }
 
@@ -77,16 +69,21 @@ final class Revaluation {
         return account < member.accounts.getInt(summedAccountCount);
     }
 
+    private void addGrossMargin(Valuation valuation, int sign, WideSum sum) {
+        valuation.addGrossMargin(members.getMemberPositions(), member.index, sign, sum);
+    }
+
     void publishFigures() {
         members.addGain(member, member.valuation, target, member.profit);
-        member.margin.copyFrom(margin);
+        member.margin.copyFrom(marginOffset);
+        addGrossMargin(target, /* sign= */ 1, member.margin);
         member.valuation = target;
     }
 
     void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
         output.writeInt(member.index);
         target.writeSnapshot(output, writtenVersions);
-        margin.writeSnapshot(output);
+        marginOffset.writeSnapshot(output);
         output.writeInt(summedAccountCount);
     }
 
@@ -96,7 +93,7 @@ final class Revaluation {
         LedgerMember member = members.getMember(input.readInt());
         Revaluation revaluation =
                 new Revaluation(members, member, Valuation.readSnapshot(input, referenceData, readVersions));
-        revaluation.margin.readSnapshot(input);
+        revaluation.marginOffset.readSnapshot(input);
         revaluation.summedAccountCount = input.readInt();
         return revaluation;
     }

@@ -9,7 +9,6 @@ import io.tidemark.ledger.state.Shard;
 import io.tidemark.ledger.state.Valuation;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.CorrectionNoticeEncoder;
-import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.reference.model.MarginMath;
 import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
@@ -30,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * replicas stop at the same account. The measurements are in {@code journal/corrections.md}.
  */
 public final class RevaluationScheduler {
-    /** About 0.2 ms of work. A periodic pass, which nothing waits for, starts with slices of this cost. */
+    /** About 0.03 ms of work. A periodic pass, which nothing waits for, starts with slices of this cost. */
     static final int PERIODIC_SLICE_COST = 3_200;
 
     /** Its slices grow by as much after each such interval, so that slow commits do not make it urgent. */
@@ -41,12 +40,11 @@ public final class RevaluationScheduler {
     static final int MAX_SLICE_COST = 80_000;
 
     /**
-     * Each slice costs a commit, so the slices of an urgent pass grow to a third of the interval between entries. They
-     * then delay a grant by half of a commit, on a fast disk as on a slow one.
+     * Each slice costs a commit, so the slices of an urgent pass grow to a twentieth of the interval between entries.
      */
     private static final long ENTRY_INTERVAL_PER_COST_NS = 170;
 
-    /** The interval between periodic passes grows with their cost, which holds them to a few percent of a core. */
+    /** The interval between periodic passes grows with their cost, which holds them to under 1% of a core. */
     private static final long INTERVAL_PER_COST_NS = 4_000;
 
     private static final long MAX_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
@@ -145,17 +143,10 @@ public final class RevaluationScheduler {
         hasOperatorChange = true;
     }
 
-    public void applyFill(LedgerMember member, FillReportDecoder fill) {
-        if (revaluation != null && revaluation.member == member) {
-            revaluation.applyFill(fill);
-        } else {
-            members.applyFill(member, fill);
-        }
-    }
-
     /** Takes {@code sign} times the credit of the account's confirmed positions off the member's margin. */
     public void addConfirmedCredit(LedgerMember member, AccountCredit credit, int sign) {
-        member.margin.addProduct(-sign, members.getHedgeCredits().getConfirmedCredit(member, credit));
+        member.margin.addProduct(
+                -sign, members.getHedgeCredits().computeConfirmedCredit(member.valuation, credit.account));
         if (revaluation != null && revaluation.member == member) {
             revaluation.addConfirmedCredit(credit.account, sign);
         }

@@ -16,6 +16,10 @@ public final class PortfolioTerms {
 
     // By product.
     public final long[] calendarCharges;
+    public final int[][] contractsByProduct;
+
+    /** The indexes of all spreads of the product, in priority order. */
+    public final int[][] spreadsByProduct;
 
     /** The indexes of the spreads whose first leg is the product. */
     final int[][] firstLegSpreads;
@@ -36,12 +40,21 @@ public final class PortfolioTerms {
         secondLegs = spreadList.stream().mapToInt(Spread::productB).toArray();
         List<List<Integer>> spreadIndexes = createLists(productList.size());
         List<List<Integer>> links = createLists(productList.size());
+        List<List<Integer>> legSpreads = createLists(productList.size());
         for (int index = 0; index < spreads.length; index++) {
             Spread spread = spreads[index];
             spreadIndexes.get(spread.productA()).add(index);
             links.get(spread.productA()).add(spread.productB());
             links.get(spread.productB()).add(spread.productA());
+            legSpreads.get(spread.productA()).add(index);
+            legSpreads.get(spread.productB()).add(index);
         }
+        spreadsByProduct = toArrays(legSpreads);
+        List<List<Integer>> contractIndexes = createLists(productList.size());
+        for (int contract = 0; contract < products.length; contract++) {
+            contractIndexes.get(products[contract]).add(contract);
+        }
+        contractsByProduct = toArrays(contractIndexes);
         firstLegSpreads = toArrays(spreadIndexes);
         linkedProducts = toArrays(links);
     }

@@ -24,4 +24,11 @@ public record Spread(int productA, int ratioA, int productB, int ratioB, long cr
                 ? List.of(productA, ratioA, productB, ratioB)
                 : List.of(productB, ratioB, productA, ratioA);
     }
+
+    /** Returns how many of this spread the remaining deltas of its two products form. */
+    public long computeCount(long deltaA, long deltaB) {
+        return Long.signum(deltaA) * Long.signum(deltaB) < 0
+                ? Math.min(Math.abs(deltaA) / ratioA, Math.abs(deltaB) / ratioB)
+                : 0;
+    }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -78,13 +79,16 @@ final class MarkSections {
     }
 
     static void writeCorrector(Corrector corrector, DataOutput output, Set<Long> writtenVersions) throws IOException {
-        Collection<?> queue = getField(corrector, "queue", Collection.class);
-        Snapshots.writeEach(output, queue, member -> output.writeInt(((LedgerMember) member).index));
+        // A partial sum of that release includes the gross margin, so its member starts again.
+        Set<Object> queue = new LinkedHashSet<>();
         Revaluation revaluation = getField(corrector, "revaluation", Revaluation.class);
-        output.writeBoolean(revaluation != null);
         if (revaluation != null) {
-            revaluation.writeSnapshot(output, writtenVersions);
+            queue.add(revaluation.member);
         }
+        Collection<?> queuedMembers = getField(corrector, "queue", Collection.class);
+        queue.addAll(queuedMembers);
+        Snapshots.writeEach(output, queue, member -> output.writeInt(((LedgerMember) member).index));
+        output.writeBoolean(/* hasRevaluation */ false);
         copyLongs(corrector, output, "urgentSliceCost", "lastEntryNs");
         copyBooleans(corrector, output, "isUrgent", "hasOperatorChange", "hasLargeMove");
         getField(corrector, "passValuation", Valuation.class).writeSnapshot(output, writtenVersions);
