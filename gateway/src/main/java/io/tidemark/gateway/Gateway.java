@@ -48,6 +48,7 @@ import io.tidemark.gateway.order.ConfirmedPositions;
 import io.tidemark.gateway.order.RelayedCancels;
 import io.tidemark.gateway.order.UnconfirmedRequests;
 import io.tidemark.gateway.prefetch.Prefetcher;
+import io.tidemark.gateway.prefetch.StateLoader;
 import io.tidemark.gateway.query.GatewayReader;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
@@ -316,7 +317,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         earlyRemovals = new EarlyRemovals(orders, lifecycle);
         expiredPositions = new PositionExpiries(settings, accounts, positions, orders, reserves, events);
         shedder = new LoadShedder(index, layout, contracts, admission);
-        prefetcher = new Prefetcher(accounts, contracts, positions, orders, shedder);
+        prefetcher =
+                new Prefetcher(new StateLoader(accounts, contracts, positions, confirmed, margins, orders), shedder);
         dispatcher = new RequestDispatcher(
                 deduplicator, prefetcher, accounts, shedder, parkedRequests, cancellations, massCancels, listener);
         deskDispatcher = new DeskOrderDispatcher(accounts, contracts, engines, parkedRequests);

@@ -29,11 +29,15 @@ public final class CreditRanges {
     private final long[] minUnitMargins;
     private final int[] indexes;
 
-    // By contract: the range of the net units, and the computation for which it is valid.
+    // By contract: the position of an ordered one in the arrays below. It is valid only if that position holds the
+    // contract.
+    private final int[] orderedIndexes;
+
+    // The contracts with orders, and the ranges of their net units.
+    private final int[] orderedContracts;
     private final long[] minNetUnits;
     private final long[] maxNetUnits;
-    private final long[] computationNumbers;
-    private long computationNumber;
+    private int orderedCount;
 
     // By index, which numbers the account's products in the order of their addition.
     private final int[] products;
@@ -85,7 +89,8 @@ public final class CreditRanges {
         Arrays.fill(indexes, ABSENT);
         minNetUnits = new long[terms.products.length];
         maxNetUnits = new long[terms.products.length];
-        computationNumbers = new long[terms.products.length];
+        orderedIndexes = new int[terms.products.length];
+        orderedContracts = new int[terms.products.length];
         products = new int[capacity];
         changes = new ProductChange[capacity];
         Arrays.setAll(changes, index -> new ProductChange());
@@ -124,7 +129,7 @@ public final class CreditRanges {
         while (productCount > 0) {
             indexes[products[--productCount]] = ABSENT;
         }
-        computationNumber++;
+        orderedCount = 0;
         hasOrders = false;
         legContract = ABSENT;
         legLots = 0;
@@ -133,20 +138,7 @@ public final class CreditRanges {
         linkedCount = 0;
         spreadCount = 0;
         totalCents = 0;
-        for (int entry = 0; entry < held.getEntryCount(account); entry++) {
-            int contract = held.getEntryContract(account, entry);
-            long longLots = held.getEntryLongLots(account, entry);
-            long shortLots = held.getEntryShortLots(account, entry);
-            addToTotal(contract, longLots + shortLots);
-            startNetUnits(contract, (longLots - shortLots) * terms.weights[contract]);
-            getOrAddProduct(contract)
-                    .addHeldLots(
-                            longLots,
-                            shortLots,
-                            margins.minMargins[contract],
-                            margins.maxMargins[contract],
-                            terms.weights[contract]);
-        }
+        addHeldLots(positions.getRow(accountIndex));
         hedgedProducts = hasOverflow() ? -1 : 0;
         maxSpreadCredit = hasOverflow() ? totalCents : computeMaxSpreadCredit();
         long credit = maxSpreadCredit;
@@ -293,19 +285,45 @@ public final class CreditRanges {
         long maxChange = isOpening ? maxLots : -minLots;
         change.addChange(
                 isLong, minChange, maxChange, margins.minMargins[contract], margins.maxMargins[contract], weight, sign);
-        if (computationNumbers[contract] != computationNumber) {
-            startNetUnits(contract, /* units= */ 0);
-        }
-        change.addNetUnits(minNetUnits[contract], maxNetUnits[contract], /* sign= */ -1);
-        minNetUnits[contract] += sign * (isLong ? minChange : -maxChange) * weight;
-        maxNetUnits[contract] += sign * (isLong ? maxChange : -minChange) * weight;
-        change.addNetUnits(minNetUnits[contract], maxNetUnits[contract], /* sign= */ 1);
+        int index = getOrAddOrderedContract(contract);
+        change.addNetUnits(minNetUnits[index], maxNetUnits[index], /* sign= */ -1);
+        minNetUnits[index] += sign * (isLong ? minChange : -maxChange) * weight;
+        maxNetUnits[index] += sign * (isLong ? maxChange : -minChange) * weight;
+        change.addNetUnits(minNetUnits[index], maxNetUnits[index], /* sign= */ 1);
     }
 
-    private void startNetUnits(int contract, long units) {
-        computationNumbers[contract] = computationNumber;
-        minNetUnits[contract] = units;
-        maxNetUnits[contract] = units;
+    private int getOrAddOrderedContract(int contract) {
+        int index = orderedIndexes[contract];
+        if (index < orderedCount && orderedContracts[index] == contract) {
+            return index;
+        }
+        int entry = held.findEntry(account, contract);
+        long netLots = entry < 0 ? 0 : held.getEntryLongLots(account, entry) - held.getEntryShortLots(account, entry);
+        orderedIndexes[contract] = orderedCount;
+        orderedContracts[orderedCount] = contract;
+        minNetUnits[orderedCount] = netLots * terms.weights[contract];
+        maxNetUnits[orderedCount] = netLots * terms.weights[contract];
+        return orderedCount++;
+    }
+
+    private void addHeldLots(long[] row) {
+        int entryCount = PositionStore.getEntryCount(row);
+        // This loop has no branch that depends on a margin, so the cache misses of the margins overlap.
+        for (int entry = 0; entry < entryCount; entry++) {
+            addToTotal(
+                    PositionStore.getEntryContract(row, entry),
+                    PositionStore.getEntryLongLots(row, entry) + PositionStore.getEntryShortLots(row, entry));
+        }
+        for (int entry = 0; entry < entryCount; entry++) {
+            int contract = PositionStore.getEntryContract(row, entry);
+            getOrAddProduct(contract)
+                    .addHeldLots(
+                            PositionStore.getEntryLongLots(row, entry),
+                            PositionStore.getEntryShortLots(row, entry),
+                            margins.minMargins[contract],
+                            margins.maxMargins[contract],
+                            terms.weights[contract]);
+        }
     }
 
     private long computeMaxSpreadCredit() {

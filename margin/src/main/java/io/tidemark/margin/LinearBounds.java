@@ -38,9 +38,8 @@ public final class LinearBounds {
     private final double[] minSkews;
     private final double[] maxSkews;
 
-    // By contract.
-    private final long[] openingBounds;
-    private final long[] closingBounds;
+    /** For each contract, the bound of a closing and then that of an opening lot. */
+    private final long[] lotBounds;
 
     private boolean isSteep;
 
@@ -53,8 +52,7 @@ public final class LinearBounds {
         maxUnitMargins = new double[productCount];
         minSkews = new double[productCount];
         maxSkews = new double[productCount];
-        openingBounds = new long[terms.products.length];
-        closingBounds = new long[terms.products.length];
+        lotBounds = new long[2 * terms.products.length];
     }
 
     /** Must follow each change of the margins. */
@@ -71,29 +69,24 @@ public final class LinearBounds {
             computeChainLosses();
         }
         // Both bounds are convex in the lot margin.
-        for (int contract = 0; contract < openingBounds.length; contract++) {
+        for (int contract = 0; contract < terms.products.length; contract++) {
             long min = margins.minMargins[contract];
             long max = margins.maxMargins[contract];
-            openingBounds[contract] =
+            lotBounds[2 * contract + 1] =
                     roundUpToCents(Math.max(computeOpeningBound(contract, min), computeOpeningBound(contract, max)));
-            closingBounds[contract] =
+            lotBounds[2 * contract] =
                     roundUpToCents(Math.max(computeClosingBound(contract, min), computeClosingBound(contract, max)));
         }
     }
 
     /** Returns the bound of {@code lots}. It is 0 only if they can remove no credit from any portfolio, so that they need no slack. */
     public long computeBound(int contract, boolean isOpening, long lots) {
-        return capCents(MarginMath.multiplySaturated(lots, (isOpening ? openingBounds : closingBounds)[contract]));
+        return capCents(MarginMath.multiplySaturated(lots, lotBounds[2 * contract + (isOpening ? 1 : 0)]));
     }
 
-    /** Returns the sum of {@link #computeBound} over the account's entries in {@code orderedLots}. */
-    public long sumBounds(PositionStore orderedLots, boolean isOpening, int account) {
-        long sum = 0;
-        for (int entry = 0; entry < orderedLots.getEntryCount(account); entry++) {
-            long lots = orderedLots.getEntryLongLots(account, entry) + orderedLots.getEntryShortLots(account, entry);
-            sum = capCents(sum + computeBound(orderedLots.getEntryContract(account, entry), isOpening, lots));
-        }
-        return sum;
+    /** For prefetching: reads the bounds of {@code contract}, and returns a meaningless value. */
+    public long loadBounds(int contract) {
+        return lotBounds[2 * contract];
     }
 
     /** Returns what the account's bound adds once to those of its lots. {@code spreadCredit} is {@link CreditRanges#getMaxSpreadCredit}. */
@@ -101,19 +94,25 @@ public final class LinearBounds {
         if (isSteep) {
             return spreadCredit;
         }
-        int entryCount = held.getEntryCount(account);
+        long[] row = held.getRow(account);
+        int entryCount = PositionStore.getEntryCount(row);
         for (int entry = 0; entry < entryCount; entry++) {
-            int contract = held.getEntryContract(account, entry);
-            long netLots = held.getEntryLongLots(account, entry) - held.getEntryShortLots(account, entry);
+            int contract = PositionStore.getEntryContract(row, entry);
+            long netLots = PositionStore.getEntryLongLots(row, entry) - PositionStore.getEntryShortLots(row, entry);
             double first = netLots * computeSkew(contract, margins.minMargins[contract]);
-            double second = netLots * computeSkew(contract, margins.maxMargins[contract]);
-            minSkews[terms.products[contract]] += Math.min(first, second);
-            maxSkews[terms.products[contract]] += Math.max(first, second);
+            if (margins.minMargins[contract] == margins.maxMargins[contract]) {
+                minSkews[terms.products[contract]] += first;
+                maxSkews[terms.products[contract]] += first;
+            } else {
+                double second = netLots * computeSkew(contract, margins.maxMargins[contract]);
+                minSkews[terms.products[contract]] += Math.min(first, second);
+                maxSkews[terms.products[contract]] += Math.max(first, second);
+            }
         }
         // Each leg's credit is also rounded down to a cent.
         double slack = losses.getRoundingSlack() + 2 * terms.spreads.length;
         for (int entry = 0; entry < entryCount; entry++) {
-            int product = terms.products[held.getEntryContract(account, entry)];
+            int product = terms.products[PositionStore.getEntryContract(row, entry)];
             slack += 2 * Math.max(-minSkews[product], maxSkews[product]);
             minSkews[product] = 0;
             maxSkews[product] = 0;

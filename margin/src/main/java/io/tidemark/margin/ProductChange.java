@@ -29,6 +29,9 @@ final class ProductChange {
     private long calendarCharge;
     private boolean hasOrders;
 
+    /** False while both sides are clear, so that a product without orders does not touch them. */
+    private boolean hasSideChanges;
+
     // While the spreads are applied: the remaining delta of the held lots, and its range after any fills.
     long remainder;
     long minRemainder;
@@ -64,8 +67,11 @@ final class ProductChange {
         calendarUnits = 0;
         positiveUnits = 0;
         negativeUnits = 0;
-        longChange.clearRanges();
-        shortChange.clearRanges();
+        if (hasSideChanges) {
+            longChange.clearRanges();
+            shortChange.clearRanges();
+            hasSideChanges = false;
+        }
         hasOrders = false;
     }
 
@@ -89,7 +95,7 @@ final class ProductChange {
 
     /** Adds a change of one side by {@code minLots} to {@code maxLots}, or removes it if {@code sign} is -1. */
     void addChange(boolean isLong, long minLots, long maxLots, long minMargin, long maxMargin, int weight, int sign) {
-        SideChange side = isLong ? longChange : shortChange;
+        SideChange side = changeSide(isLong);
         side.minMargin += sign * minLots * (minLots < 0 ? maxMargin : minMargin);
         side.maxMargin += sign * maxLots * (maxLots < 0 ? minMargin : maxMargin);
         side.minUnits += sign * minLots * weight;
@@ -98,7 +104,7 @@ final class ProductChange {
     }
 
     void addRetainedMargin(boolean isLong, long cents) {
-        (isLong ? longChange : shortChange).retainedMargin += cents;
+        changeSide(isLong).retainedMargin += cents;
     }
 
     boolean holdsBothSides() {
@@ -179,15 +185,20 @@ final class ProductChange {
         return units == 0 ? 0 : MarginMath.computeSpreadCredit(creditRate, units, absoluteScan, Math.abs(getDelta()));
     }
 
+    private SideChange changeSide(boolean isLong) {
+        hasSideChanges = true;
+        return isLong ? longChange : shortChange;
+    }
+
     private long getDelta() {
         return longUnits - shortUnits;
     }
 
     private long getMinDelta() {
-        return getDelta() + longChange.minUnits - shortChange.maxUnits;
+        return hasOrders ? getDelta() + longChange.minUnits - shortChange.maxUnits : getDelta();
     }
 
     private long getMaxDelta() {
-        return getDelta() + longChange.maxUnits - shortChange.minUnits;
+        return hasOrders ? getDelta() + longChange.maxUnits - shortChange.minUnits : getDelta();
     }
 }

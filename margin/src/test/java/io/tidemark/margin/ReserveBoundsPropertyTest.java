@@ -76,8 +76,17 @@ class ReserveBoundsPropertyTest {
         }
 
         long computeLinearReserve() {
-            long sum = linear.sumBounds(closing, false, ACCOUNT) + linear.sumBounds(opening, true, ACCOUNT);
+            long sum = sumBounds(closing, /* isOpening= */ false) + sumBounds(opening, /* isOpening= */ true);
             return sum == 0 ? 0 : sum + linear.computeSlack(held, ACCOUNT, ranges.getMaxSpreadCredit());
+        }
+
+        private long sumBounds(PositionStore lots, boolean isOpening) {
+            long sum = 0;
+            for (int entry = 0; entry < lots.getEntryCount(ACCOUNT); entry++) {
+                long entryLots = lots.getEntryLongLots(ACCOUNT, entry) + lots.getEntryShortLots(ACCOUNT, entry);
+                sum += linear.computeBound(lots.getEntryContract(ACCOUNT, entry), isOpening, entryLots);
+            }
+            return sum;
         }
 
         /** Bisects the leg of the first order if {@code isBisected}. */

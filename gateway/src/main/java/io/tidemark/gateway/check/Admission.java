@@ -161,7 +161,7 @@ public final class Admission {
         return !request.isReplace
                 && (request.isAutomaticEffect || !request.isOpening)
                 && isCoveredByPosition(request, account)
-                && positions.getClosingLots().getLots(account.index, request.contract, !request.isBuy) == 0
+                && positions.getClosingLots(account.index, request.contract, !request.isBuy) == 0
                 && (account.queue == null
                         || account.queue.getFirst() == request
                         || !account.queue.hasRequestsInContract(request.contract));

@@ -79,7 +79,7 @@ public final class ReserveChanges {
         }
         for (AccountState account : accounts.getAccounts()) {
             account.hedgedProducts = -1;
-            if (hasNewSpread && account.hasConfirmedLots && (account.closingLots > 0 || account.hasUnconfirmedLots)) {
+            if (hasNewSpread && account.hasConfirmedLots && (account.orderedLots > 0 || account.hasUnconfirmedLots)) {
                 previousRanges.loadPositions(confirmed.getLots(), account.index);
                 reserves.reviewReserve(account, previousRanges.getMaxCredit());
             }

@@ -12,6 +12,7 @@ import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
+import io.tidemark.gateway.state.OrderedLots;
 import io.tidemark.gateway.state.Positions;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.margin.CreditRanges;
@@ -141,10 +142,7 @@ public final class ReserveNeeds {
         account.isLarge = account.hasConfirmedLots && isLarge(account);
         account.linearSlack =
                 account.isLarge ? bounds.computeSlack(lots, account.index, ranges.getMaxSpreadCredit()) : 0;
-        account.orderedBound = account.isLarge
-                ? capCents(bounds.sumBounds(positions.getClosingLots(), /* isOpening= */ false, account.index)
-                        + bounds.sumBounds(positions.getOpeningLots(), /* isOpening= */ true, account.index))
-                : 0;
+        account.orderedBound = account.isLarge ? sumOrderedBounds(account) : 0;
     }
 
     /**
@@ -160,9 +158,9 @@ public final class ReserveNeeds {
         if (bisectedKey == FURTHER_LEG && further != null) {
             ranges.selectLeg(further.contract, further.isLong, further.isOpening);
         }
-        addOrders(ranges, bisectedKey, positions.getClosingLots(), positions.getOpeningLots());
+        addLiveOrders(ranges, account, bisectedKey);
         boolean countsRetention = countsRetention(account, bisectedKey);
-        if (countsRetention && positions.getClosingLots().getEntryCount(account.index) > 0) {
+        if (countsRetention && hasClosingLots(account)) {
             for (Order order = orders.findFirstOrder(account); order != null; order = orders.findNextOrder(order)) {
                 // The shard retains nothing for a fenced epoch.
                 if (!order.isOpening && order.lotMargin < 0 && order.epoch == holder.getEpoch()) {
@@ -191,14 +189,19 @@ public final class ReserveNeeds {
                     .map(order -> order.key)
                     .orElse(NO_LEG);
         }
-        return computeRelaxedNeed(account, positions.getClosingLots(), positions.getOpeningLots(), retentions);
+        CreditRanges ranges = margins.getCreditRanges();
+        addLiveOrders(ranges, account, account.bisectedOrderKey);
+        ranges.addRetentions(retentions);
+        return ranges.computeReserve();
     }
 
     /** Like {@link #computeRelaxedNeed(AccountState)}, for some of the orders. */
     long computeRelaxedNeed(
             AccountState account, PositionStore closingLots, PositionStore openingLots, PositionStore retentions) {
         CreditRanges ranges = margins.getCreditRanges();
-        addOrders(ranges, account.bisectedOrderKey, closingLots, openingLots);
+        selectLeg(ranges, account.bisectedOrderKey);
+        ranges.addOrders(closingLots, /* isOpening= */ false);
+        ranges.addOrders(openingLots, /* isOpening= */ true);
         ranges.addRetentions(retentions);
         return ranges.computeReserve();
     }
@@ -218,19 +221,56 @@ public final class ReserveNeeds {
     }
 
     private int countEntries(AccountState account) {
-        return confirmed.getLots().getEntryCount(account.index)
-                + positions.getClosingLots().getEntryCount(account.index)
-                + positions.getOpeningLots().getEntryCount(account.index);
+        return confirmed.getLots().getEntryCount(account.index) + account.orderedEntryCount;
     }
 
-    private void addOrders(
-            CreditRanges ranges, long bisectedKey, PositionStore closingLots, PositionStore openingLots) {
+    private long sumOrderedBounds(AccountState account) {
+        LinearBounds bounds = margins.getLinearBounds();
+        OrderedLots lots = positions.getOrderedLots();
+        long sum = 0;
+        for (int row = account.firstOrderedRow; row != OrderedLots.NO_ROW; row = lots.getNextRow(row)) {
+            int contract = lots.getContract(row);
+            sum = capCents(sum
+                    + bounds.computeBound(contract, /* isOpening= */ false, lots.getLots(row, /* isOpening= */ false))
+                    + bounds.computeBound(contract, /* isOpening= */ true, lots.getLots(row, /* isOpening= */ true)));
+        }
+        return sum;
+    }
+
+    private boolean hasClosingLots(AccountState account) {
+        OrderedLots lots = positions.getOrderedLots();
+        int row = account.firstOrderedRow;
+        while (row != OrderedLots.NO_ROW && lots.getLots(row, /* isOpening= */ false) == 0) {
+            row = lots.getNextRow(row);
+        }
+        return row != OrderedLots.NO_ROW;
+    }
+
+    private void addLiveOrders(CreditRanges ranges, AccountState account, long bisectedKey) {
+        selectLeg(ranges, bisectedKey);
+        OrderedLots lots = positions.getOrderedLots();
+        for (int row = account.firstOrderedRow; row != OrderedLots.NO_ROW; row = lots.getNextRow(row)) {
+            addOrderedLots(ranges, row, /* isOpening= */ false);
+            addOrderedLots(ranges, row, /* isOpening= */ true);
+        }
+    }
+
+    private void addOrderedLots(CreditRanges ranges, int row, boolean isOpening) {
+        OrderedLots lots = positions.getOrderedLots();
+        ranges.addOrder(
+                lots.getContract(row), /* isLong= */ true, isOpening, lots.getLots(row, isOpening, /* isLong= */ true));
+        ranges.addOrder(
+                lots.getContract(row),
+                /* isLong= */ false,
+                isOpening,
+                lots.getLots(row, isOpening, /* isLong= */ false));
+    }
+
+    private void selectLeg(CreditRanges ranges, long bisectedKey) {
         if (bisectedKey > NO_LEG) {
             Order bisected = orders.getByKey(bisectedKey);
             ranges.selectLeg(bisected.contract, bisected.isLongSide(), bisected.isOpening);
         }
-        ranges.addOrders(closingLots, /* isOpening= */ false);
-        ranges.addOrders(openingLots, /* isOpening= */ true);
     }
 
     private static void addFurtherLots(CreditRanges ranges, FurtherLots further, boolean canRetain) {

@@ -155,7 +155,7 @@ public final class ReserveReviews {
                 claims.coverDeficit(account);
                 resizeCount++;
             }
-            if (account.closingLots > 0 && !reserves.getExits().isExempt(account.member)) {
+            if (account.orderedLots > 0 && !reserves.getExits().isExempt(account.member)) {
                 cancels.cancelBehindHiddenHedge(account);
             }
         }
@@ -215,7 +215,7 @@ public final class ReserveReviews {
     }
 
     private static boolean hasHedgeWithOrders(AccountState account) {
-        return account.closingLots > 0 && (account.hasConfirmedLots || account.hasUnconfirmedLots);
+        return account.orderedLots > 0 && (account.hasConfirmedLots || account.hasUnconfirmedLots);
     }
 
     private boolean tryEndWait(AccountState account) {

@@ -166,9 +166,6 @@ public final class SpreadExits {
             // The member can spend what the requirement has fallen by, so that funds no later step.
             exit.lossCents = Math.max(0, exit.lossCents + rise);
             exit.baseline.copyAccount(positions.getHeldLots(), account.index, BASELINE_ACCOUNT);
-            // The cost of the held lots differs between replicas that loaded different snapshots, and no requirement
-            // uses it.
-            exit.baseline.setCost(BASELINE_ACCOUNT, 0);
         }
         if (rise <= 0 && deficit <= 0) {
             permits.setStepLoss(account.member.index, exit.lossCents);
@@ -289,7 +286,7 @@ public final class SpreadExits {
 
     /** Returns the margin of the step that limits the exit, or 0 if its leg has no live close. */
     private long computeLiveStepCents(AccountState account, Exit exit) {
-        return positions.getClosingLots().getLots(account.index, exit.stepContract, exit.isStepLong) == 0
+        return positions.getClosingLots(account.index, exit.stepContract, exit.isStepLong) == 0
                 ? 0
                 : computeStepCents(account, exit.stepContract, exit.isStepLong);
     }

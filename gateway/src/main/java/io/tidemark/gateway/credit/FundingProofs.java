@@ -2,11 +2,11 @@ package io.tidemark.gateway.credit;
 
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.GatewayMember;
+import io.tidemark.gateway.state.OrderedLots;
 import io.tidemark.gateway.state.Positions;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.FundingStatusDecoder;
-import io.tidemark.reference.exchange.PositionStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -56,14 +56,10 @@ public final class FundingProofs {
 
     /** Returns whether a fenced order, or one on an engine whose reports are missing, may have opened the side opposite to {@code isLong}. */
     public boolean mayHaveHiddenHedge(AccountState account, boolean isLong) {
-        PositionStore opening = positions.getOpeningLots();
-        for (int entry = 0; entry < opening.getEntryCount(account.index); entry++) {
-            long lots = isLong
-                    ? opening.getEntryShortLots(account.index, entry)
-                    : opening.getEntryLongLots(account.index, entry);
-            if (lots > 0
-                    && (account.fencedOrderCount > 0
-                            || !margins.isCurrent(opening.getEntryContract(account.index, entry)))) {
+        OrderedLots lots = positions.getOrderedLots();
+        for (int row = account.firstOrderedRow; row != OrderedLots.NO_ROW; row = lots.getNextRow(row)) {
+            if (lots.getLots(row, /* isOpening= */ true, !isLong) > 0
+                    && (account.fencedOrderCount > 0 || !margins.isCurrent(lots.getContract(row)))) {
                 return true;
             }
         }

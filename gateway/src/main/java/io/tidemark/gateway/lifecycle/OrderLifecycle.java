@@ -87,6 +87,7 @@ public final class OrderLifecycle {
         Order order = orders.addOrder(account, request.orderId);
         order.clientId = request.clientId;
         order.contract = request.contract;
+        positions.addOrder(order, account);
         order.epoch = holder.getEpoch();
         order.isBuy = request.isBuy;
         order.isOpening = request.isOpening;
@@ -109,7 +110,7 @@ public final class OrderLifecycle {
         holdExposure(order, account, order.quantity, Math.multiplyExact(Math.max(0, lotMargin), order.quantity));
         if (refusal == Reason.NONE) {
             if (order.isOpening) {
-                positions.addOpeningLots(order, order.quantity);
+                positions.addOpeningLots(order, account, order.quantity);
             }
             addReserve(request, account, order, order.quantity);
         }
@@ -156,7 +157,7 @@ public final class OrderLifecycle {
 
         holdExposure(order, account, version.isOpening == order.isOpening ? extraLots : 0, extraCents);
         if (version.isOpening) {
-            positions.addOpeningLots(order, extraLots);
+            positions.addOpeningLots(order, account, extraLots);
         }
         addReserve(request, account, order, extraLots);
         if (version.canOpen()) {
@@ -262,10 +263,10 @@ public final class OrderLifecycle {
             // The report of release 0.4.0 leaves this in the loan, and it may secure a loss.
             holder.returnCredit(account.member.getFundsSlice(), restCents, order.epoch);
         }
-        positions.applyFill(order, lots);
+        positions.applyFill(order, account, lots);
         // The fill of a bust has the id of an earlier trade.
         account.member.lastTradeIds[engine] = Math.max(account.member.lastTradeIds[engine], fill.tradeId());
-        positions.addOpeningLots(order, -Math.min(lots, order.reservedOpeningLots));
+        positions.addOpeningLots(order, account, -Math.min(lots, order.reservedOpeningLots));
         reserves.onFilled(account, order, fill, /* retainedCents= */ Math.max(0, -restCents));
         releaseExcess(order, account);
         if (!order.isOpening) {
@@ -354,6 +355,7 @@ public final class OrderLifecycle {
         }
         exemptCloses.onOrderEnded(order, account);
         reserves.onOrderEnded(account, order);
+        positions.removeOrder(order, account);
         orders.removeOrder(order, account);
     }
 
@@ -361,7 +363,7 @@ public final class OrderLifecycle {
         order.heldLots += lots;
         addFrozen(order, account, cents);
         if (!order.isOpening) {
-            positions.reserveLots(order, lots);
+            positions.addClosingLots(order, account, lots);
         }
     }
 
@@ -402,7 +404,7 @@ public final class OrderLifecycle {
         if (order.isOpening) {
             return cents;
         }
-        positions.releaseLots(order, lots);
+        positions.addClosingLots(order, account, -lots);
         return lots == 0
                 ? cents
                 : cents + reserves.onLotsReleased(account, order.contract, /* isOpening= */ false, lots);
@@ -411,7 +413,7 @@ public final class OrderLifecycle {
     private void releaseOpeningLots(Order order, AccountState account, int keptLots) {
         int lots = order.reservedOpeningLots - keptLots;
         if (lots > 0) {
-            positions.addOpeningLots(order, -lots);
+            positions.addOpeningLots(order, account, -lots);
             reserves.onLotsReleased(account, order.contract, /* isOpening= */ true, lots);
         }
     }

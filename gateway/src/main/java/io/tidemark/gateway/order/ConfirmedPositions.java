@@ -160,8 +160,7 @@ public final class ConfirmedPositions {
 
     private void selectHeldLots(AccountState account, ReferenceData terms) {
         scratch.copyAccount(positions.getHeldLots(), account.index, TARGET_ACCOUNT);
-        // The cost differs between replicas that loaded different snapshots.
-        scratch.setCost(TARGET_ACCOUNT, 0);
+
         scratch.visitExpiredSides(terms, TARGET_ACCOUNT, scratchRemover);
         if (!scratch.holdsBothSides(TARGET_ACCOUNT)) {
             scratch.copyAccount(scratch, EMPTY_ACCOUNT, TARGET_ACCOUNT);

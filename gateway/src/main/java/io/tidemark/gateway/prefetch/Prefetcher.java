@@ -1,16 +1,10 @@
 package io.tidemark.gateway.prefetch;
 
-import static io.tidemark.protocol.Messages.wrapDecoder;
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.gateway.check.LoadShedder;
-import io.tidemark.gateway.state.AccountStates;
-import io.tidemark.gateway.state.Contracts;
-import io.tidemark.gateway.state.Order;
-import io.tidemark.gateway.state.OrderTable;
-import io.tidemark.gateway.state.Positions;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
-import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
@@ -23,38 +17,20 @@ import io.tidemark.replication.entry.WindowPrefetcher;
 import org.agrona.DirectBuffer;
 
 /**
- * Loads what the next requests and engine reports will need into the processor's cache. Each of them would wait for its
- * cache misses one after the other. Here one short loop follows one more reference for a whole window of them, and no
- * unpredictable branch depends on a value that is still being loaded, so the misses overlap. It changes no state.
+ * Finds the orders and accounts that the next requests and engine reports will need, for {@link StateLoader}. It changes no state, and reads its few fields without decoders.
  * {@code journal/gateway-speed.md} has the gain.
  */
 public final class Prefetcher extends WindowPrefetcher {
-
-    private final OrderTable orders;
+    private final StateLoader loader;
     private final LoadShedder shedder;
-    private final OrderPrefetcher orderPrefetcher;
-    private final AccountPrefetcher accountPrefetcher;
-    private final NewOrderDecoder newOrder = new NewOrderDecoder();
-    private final CancelOrderDecoder cancel = new CancelOrderDecoder();
-    private final ReplaceOrderDecoder replace = new ReplaceOrderDecoder();
-    private final OrderRemovedDecoder removed = new OrderRemovedDecoder();
-    private final OrderFilledDecoder filled = new OrderFilledDecoder();
-    private final OrderAmendedDecoder amended = new OrderAmendedDecoder();
-
-    private final int[] reportedSlots = new int[WINDOW_LENGTH];
-    private final boolean[] isFillByReport = new boolean[WINDOW_LENGTH];
-    private int reportCount;
 
     // The rest of the batch at the cursor.
     private int requestOffset;
     private int batchEndOffset;
 
-    public Prefetcher(
-            AccountStates accounts, Contracts contracts, Positions positions, OrderTable orders, LoadShedder shedder) {
+    public Prefetcher(StateLoader loader, LoadShedder shedder) {
+        this.loader = loader;
         this.shedder = shedder;
-        this.orders = orders;
-        orderPrefetcher = new OrderPrefetcher(orders);
-        accountPrefetcher = new AccountPrefetcher(accounts, contracts, positions);
     }
 
     @Override
@@ -85,66 +61,45 @@ public final class Prefetcher extends WindowPrefetcher {
         }
     }
 
-    private void addMessage(DirectBuffer buffer, int offset) {
-        switch (Messages.getTemplateId(buffer, offset)) {
-            case OrderRemovedDecoder.TEMPLATE_ID ->
-                addReport(wrapDecoder(removed, buffer, offset).orderKey(), /* isFill= */ false);
-            case OrderFilledDecoder.TEMPLATE_ID ->
-                addReport(wrapDecoder(filled, buffer, offset).orderKey(), /* isFill= */ true);
-            case OrderAmendedDecoder.TEMPLATE_ID ->
-                addReport(wrapDecoder(amended, buffer, offset).orderKey(), /* isFill= */ false);
-            default -> {}
-        }
-    }
-
     @Override
     protected void loadWindow() {
-        loadedValues += orders.loadOrders(reportedSlots, reportCount);
-        for (int index = 0; index < reportCount; index++) {
-            Order order = orders.getBySlot(reportedSlots[index]);
-            orderPrefetcher.addLiveOrder(order.account, order.orderId);
-            accountPrefetcher.addOrder(order.account, order.contract, order.isLongSide());
-            if (!order.isOpening || isFillByReport[index]) {
-                accountPrefetcher.addPosition(order.account, order.contract, order.isLongSide());
-            }
+        loadedValues += loader.loadWindow();
+    }
+
+    private void addMessage(DirectBuffer buffer, int offset) {
+        int body = offset + Messages.HEADER_LENGTH;
+        int keyOffset = switch (Messages.getTemplateId(buffer, offset)) {
+            case OrderRemovedDecoder.TEMPLATE_ID -> OrderRemovedDecoder.orderKeyEncodingOffset();
+            case OrderFilledDecoder.TEMPLATE_ID -> OrderFilledDecoder.orderKeyEncodingOffset();
+            case OrderAmendedDecoder.TEMPLATE_ID -> OrderAmendedDecoder.orderKeyEncodingOffset();
+            default -> -1;
+        };
+        if (keyOffset >= 0) {
+            loader.addReport(buffer.getLong(body + keyOffset, LITTLE_ENDIAN));
         }
-        loadedValues += orderPrefetcher.loadWindow() + accountPrefetcher.loadWindow();
-        reportCount = 0;
     }
 
     private void addRequest(DirectBuffer buffer, int offset) {
+        int body = offset + Messages.HEADER_LENGTH;
         switch (Messages.getTemplateId(buffer, offset)) {
-            case NewOrderDecoder.TEMPLATE_ID -> addNewOrder(wrapDecoder(newOrder, buffer, offset));
+            case NewOrderDecoder.TEMPLATE_ID -> {
+                if (!shedder.isSheddingAll()) {
+                    loader.addNewOrder(
+                            buffer.getInt(body + NewOrderDecoder.accountEncodingOffset(), LITTLE_ENDIAN),
+                            buffer.getLong(body + NewOrderDecoder.orderIdEncodingOffset(), LITTLE_ENDIAN),
+                            buffer.getInt(body + NewOrderDecoder.contractEncodingOffset(), LITTLE_ENDIAN),
+                            buffer.getByte(body + NewOrderDecoder.sideEncodingOffset()) == Side.BUY.value());
+                }
+            }
             case CancelOrderDecoder.TEMPLATE_ID ->
-                addLiveOrder(wrapDecoder(cancel, buffer, offset).account(), cancel.orderId());
+                loader.addCancel(
+                        buffer.getInt(body + CancelOrderDecoder.accountEncodingOffset(), LITTLE_ENDIAN),
+                        buffer.getLong(body + CancelOrderDecoder.orderIdEncodingOffset(), LITTLE_ENDIAN));
             case ReplaceOrderDecoder.TEMPLATE_ID ->
-                addLiveOrder(wrapDecoder(replace, buffer, offset).account(), replace.orderId());
+                loader.addReplace(
+                        buffer.getInt(body + ReplaceOrderDecoder.accountEncodingOffset(), LITTLE_ENDIAN),
+                        buffer.getLong(body + ReplaceOrderDecoder.orderIdEncodingOffset(), LITTLE_ENDIAN));
             default -> {}
         }
-    }
-
-    private void addNewOrder(NewOrderDecoder order) {
-        int account = order.account();
-        if (shedder.isSheddingAll()) {
-            accountPrefetcher.addAccount(account);
-            return;
-        }
-        int contract = order.contract();
-        boolean isBuy = order.sideRaw() == Side.BUY.value();
-        orderPrefetcher.addNewOrder(account, order.orderId());
-        accountPrefetcher.addOrder(account, contract, isBuy);
-        if (order.effectRaw() != Effect.OPEN.value()) {
-            accountPrefetcher.addPosition(account, contract, !isBuy);
-        }
-    }
-
-    private void addLiveOrder(int account, long orderId) {
-        orderPrefetcher.addLiveOrder(account, orderId);
-        accountPrefetcher.addAccount(account);
-    }
-
-    private void addReport(long orderKey, boolean isFill) {
-        reportedSlots[reportCount] = OrderTable.toSlot(orderKey);
-        isFillByReport[reportCount++] = isFill;
     }
 }

@@ -250,13 +250,12 @@ public final class GatewayReader implements GroupView.GatewayView {
         ReferenceData referenceData = settings.getReferenceData();
         int member = referenceData.requireMember(query.member());
         IntPredicate isSelected = createAccountFilter(member, query.account());
-        PositionStore store = new PositionStore();
+        PositionStore store = positions.getHeldLots();
         List<GatewayQuery.AccountPosition> rows = new ArrayList<>();
         for (int account : IntStream.of(listAccounts(member)).filter(isSelected).toArray()) {
-            if (account >= query.start().index()) {
-                positions.copyHeldLots(accounts.getAccount(account), store);
-            }
-            for (int entry = 0; entry < store.getEntryCount(account); entry++) {
+
+            int entryCount = account >= query.start().index() ? store.getEntryCount(account) : 0;
+            for (int entry = 0; entry < entryCount; entry++) {
                 int contract = store.getEntryContract(account, entry);
                 if (rows.size() == Page.MAX_ROW_COUNT) {
                     return new Page<>(rows, new Page.Cursor(account, contract));

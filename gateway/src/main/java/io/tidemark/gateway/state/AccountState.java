@@ -14,6 +14,9 @@ public final class AccountState {
     public final int index;
     public final GatewayMember member;
 
+    /** A copy of {@link GatewayMember#limitRow}, which saves a dependent cache miss. */
+    public final int memberLimitRow;
+
     /** The index of its account group, or {@link ReferenceData#NO_GROUP}. */
     public final int group;
 
@@ -36,13 +39,14 @@ public final class AccountState {
     int lastPositiveSlot;
     int firstNegativeSlot;
 
-    /** Owned by {@link PositionTable}. */
-    int firstPositionRow = PositionTable.NO_ROW;
+    // Owned by OrderedLots. Its entries count each contract once for opening lots and once for closing lots.
+    public int firstOrderedRow = OrderedLots.NO_ROW;
+    public int orderedEntryCount;
+    public long orderedLots;
 
-    // Owned by Positions: the lots held in all contracts, and the open lots that the close reserve counts.
+    // Owned by Positions: the lots held in all contracts.
     long longLots;
     long shortLots;
-    public long closingLots;
 
     /** Owned by {@code ConfirmedPositions}. */
     public boolean hasConfirmedLots;
@@ -118,6 +122,7 @@ public final class AccountState {
     AccountState(int index, GatewayMember member, int group, int groupShard, int groupLimitRow) {
         this.index = index;
         this.member = member;
+        memberLimitRow = member.limitRow;
         this.group = group;
         this.groupShard = groupShard;
         this.groupLimitRow = groupLimitRow;
@@ -270,7 +275,7 @@ public final class AccountState {
     }
 
     /** For {@code Prefetcher}: reads the start and the end of the object, and returns a meaningless sum. */
-    int loadFields() {
-        return index + (int) closeReserve + (queue == null ? 0 : 1);
+    public int loadFields() {
+        return index + (int) (hedgeCredit + revokedReserve + previousDayOrderId) + (queue == null ? 0 : 1);
     }
 }

@@ -50,17 +50,9 @@ public final class AccountStates {
         return account >= 0 && account < accountsByIndex.length;
     }
 
-    /** For {@code Prefetcher}: reads the accounts, whose indexes are in range, and returns a meaningless sum. */
-    public long loadAccounts(int[] accountIndexes, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += accountsByIndex[accountIndexes[index]] == null ? 1 : 0;
-        }
-        for (int index = 0; index < count; index++) {
-            AccountState account = accountsByIndex[accountIndexes[index]];
-            sum += account == null ? 0 : account.loadFields();
-        }
-        return sum;
+    /** For prefetching: reads the reference to {@code account}, which is in range, and returns a meaningless value. */
+    public int loadReference(int account) {
+        return accountsByIndex[account] == null ? 1 : 0;
     }
 
     public AccountState getAccount(int account) {

@@ -9,7 +9,6 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.reference.model.Contract;
-import io.tidemark.reference.model.MarginTerms;
 import io.tidemark.reference.settings.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -25,6 +24,10 @@ public final class Contracts {
     private final PriceSets priceSets;
     private final IntConsumer markAdopter = this::adoptMark;
     private int contractCount;
+
+    /** The elements of the terms' list. An array takes no interface call and no cast. */
+    private Contract[] contracts;
+
     private ReferenceData terms;
     private PortfolioCalculator portfolio;
 
@@ -68,7 +71,7 @@ public final class Contracts {
     }
 
     public Contract getContract(int contract) {
-        return terms.getContract(contract);
+        return contracts[contract];
     }
 
     public int getProduct(int contract) {
@@ -172,18 +175,6 @@ public final class Contracts {
         return terms.getMarginTerms(contract).computeLotMargin(price);
     }
 
-    /** For {@code Prefetcher}: reads the terms of known contracts, and returns a meaningless sum. */
-    public long loadContracts(int[] contracts, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            Contract contract = getContract(contracts[index]);
-            MarginTerms marginTerms = terms.getMarginTerms(contracts[index]);
-            sum += contract.product() + contract.weight() + getMark(contracts[index]);
-            sum += marginTerms.tickSize() + marginTerms.minMarginCents();
-        }
-        return sum;
-    }
-
     public void writeSnapshot(DataOutput output) throws IOException {
         for (int contract = 0; contract < contractCount; contract++) {
             output.writeLong(getMark(contract));
@@ -207,6 +198,8 @@ public final class Contracts {
     private void createCalculators() {
         terms = settings.getReferenceData();
         contractCount = terms.getContractCount();
+        contracts =
+                IntStream.range(0, contractCount).mapToObj(terms::getContract).toArray(Contract[]::new);
         portfolio = new PortfolioCalculator(terms);
     }
 }

@@ -64,9 +64,16 @@ public final class GatewayMember {
         this.holder = holder;
     }
 
-    /** For {@code Prefetcher}: reads the funds slice if it is cached, and returns a meaningless sum. */
+    /** For prefetching: reads both ends of the object, and returns a meaningless sum. */
+    public int loadFields() {
+        return index + (funds == null ? 1 : 0);
+    }
+
+    /** For prefetching: reads the funds slice if it is cached and the totals by engine, and returns a meaningless sum. */
     public long loadFunds() {
-        return funds == null ? frozen : frozen + funds.loadFields();
+        return frozenByEngine[frozenByEngine.length / 2]
+                + frozenByEngine[frozenByEngine.length - 1]
+                + (funds == null ? 0 : funds.loadFields());
     }
 
     public Slice getFundsSlice() {

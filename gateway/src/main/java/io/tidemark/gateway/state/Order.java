@@ -53,6 +53,10 @@ public final class Order implements GatewayLookup.OrderState {
 
     public int account;
     public int contract;
+
+    /** Its row in {@link OrderedLots}. */
+    public int orderedRow;
+
     public int epoch;
     public boolean isBuy;
 
@@ -102,6 +106,11 @@ public final class Order implements GatewayLookup.OrderState {
     /** For {@code Prefetcher}: reads the start, the middle and the end of the object, and returns a meaningless sum. */
     long loadFields() {
         return key + cancelRequestId + cancelReason;
+    }
+
+    /** For prefetching: reads the oldest unconfirmed request, and returns a meaningless sum. */
+    public int loadFirstPending() {
+        return firstPending == null ? 0 : firstPending.quantity + (firstPending.next == null ? 1 : 0);
     }
 
     /** Returns a number that is higher for a later order. */

@@ -209,27 +209,25 @@ public final class OrderTable {
         return hash & (buckets.length - 1);
     }
 
-    /** For {@code Prefetcher}: lists the slot of each bucket's first order in {@code slots}. */
-    public void loadBuckets(int[] bucketIndexes, int[] slots, int count) {
-        for (int index = 0; index < count; index++) {
-            slots[index] = buckets[bucketIndexes[index]];
+    /** For prefetching: reads the free orders that {@code maxCount} new ones will take, and returns a meaningless sum. */
+    public long loadFreeOrders(int maxCount) {
+        long sum = 0;
+        for (int index = Math.max(0, freeSlots.size() - maxCount); index < freeSlots.size(); index++) {
+            sum += orders[freeSlots.getInt(index)].loadFields();
         }
+        return sum;
     }
 
-    /** For {@code Prefetcher}: lists the free slots that {@code maxCount} new orders will take, and returns their number. */
-    public int peekFreeSlots(int[] slots, int maxCount) {
-        int count = Math.min(maxCount, freeSlots.size());
-        for (int index = 0; index < count; index++) {
-            slots[index] = freeSlots.getInt(freeSlots.size() - 1 - index);
-        }
-        return count;
+    /** For prefetching: returns the slot of the first order in {@code bucket}. */
+    public int getFirstSlot(int bucket) {
+        return buckets[bucket];
     }
 
     /** For {@code Prefetcher}: reads the orders, and returns a meaningless sum. No loop has two dependent misses. */
     public long loadOrders(int[] slots, int count) {
         long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += accountOrders.getNextSlot(slots[index]) + (orders[slots[index]] == null ? 1 : 0);
+            sum += orders[slots[index]] == null ? 1 : 0;
         }
         for (int index = 0; index < count; index++) {
             sum += orders[slots[index]].loadFields();

@@ -1,155 +1,164 @@
 package io.tidemark.gateway.state;
 
+import static io.tidemark.gateway.state.OrderedLots.NO_ROW;
+
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.exchange.PositionStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 
-/** The lots that this gateway's accounts hold, and the part of them that no closing order has reserved. */
+/** The lots that this gateway's accounts hold, and those that their live orders open or close. */
 public final class Positions {
-    /** An account allocates only when it holds or closes this many more contracts than ever before. */
+    /** An account allocates only when it holds this many more contracts than ever before. */
     private static final int SPARE_ENTRY_COUNT = 4;
 
-    private final AccountStates accounts;
-    private final PositionStore closingLots = new PositionStore();
-    private final PositionStore openingLots = new PositionStore();
-    private PositionTable table;
+    private static final int EXPECTED_ORDERED_ROWS_PER_ACCOUNT = 3;
 
-    /** The held lots again, with each account's in one array: {@code CloseReserves} confirms all of them at once. */
+    private final AccountStates accounts;
+    private final OrderedLots orderedLots;
     private PositionStore heldLots;
 
     public Positions(Exchange exchange, AccountStates accounts) {
         this.accounts = accounts;
+        orderedLots = new OrderedLots(
+                EXPECTED_ORDERED_ROWS_PER_ACCOUNT * accounts.getAccounts().size());
         heldLots = exchange.createPositionStore(account -> accounts.findAccount(account) != null);
-        table = createTable(accounts, heldLots);
         initializeAccounts();
     }
 
-    public PositionStore copyHeldLots() {
-        PositionStore store = new PositionStore();
-        accounts.getAccounts().forEach(account -> copyHeldLots(account, store));
-        return store;
-    }
-
-    public void copyHeldLots(AccountState account, PositionStore target) {
-        table.copyHeldLots(account, target);
-    }
-
+    /** For reads only. The cost of an account is 0. */
     public PositionStore getHeldLots() {
         return heldLots;
     }
 
-    /** Returns the lots that live closes have reserved. */
-    public PositionStore getClosingLots() {
-        return closingLots;
+    public PositionStore copyHeldLots() {
+        var copy = new PositionStore();
+        accounts.getAccounts().forEach(account -> copy.copyAccount(heldLots, account.index, account.index));
+        return copy;
     }
 
-    /** Returns the open lots of the opening orders. */
-    public PositionStore getOpeningLots() {
-        return openingLots;
+    public OrderedLots getOrderedLots() {
+        return orderedLots;
     }
 
-    /** Changes {@link Order#reservedOpeningLots}. */
-    public void addOpeningLots(Order order, int lots) {
-        order.reservedOpeningLots += lots;
-        countOpeningLots(order, lots);
+    /** Returns the lots of the side {@code isLong} that live closes have reserved. */
+    public long getClosingLots(int account, int contract, boolean isLong) {
+        return orderedLots.getLots(orderedLots.findRow(account, contract), /* isOpening= */ false, isLong);
+    }
+
+    /** Returns the held lots of the side {@code isLong} that no close has reserved. */
+    public long getUnreservedLots(int account, int contract, boolean isLong) {
+        long lots = heldLots.getLots(account, contract, isLong);
+        return lots == 0 ? 0 : lots - getClosingLots(account, contract, isLong);
     }
 
     /** Returns whether the account can hold both sides after any fills of its orders. */
     public boolean canHoldBothSides(AccountState account) {
         boolean hasLongLots = account.longLots > 0;
         boolean hasShortLots = account.shortLots > 0;
-        for (int entry = 0; entry < openingLots.getEntryCount(account.index); entry++) {
-            hasLongLots |= openingLots.getEntryLongLots(account.index, entry) > 0;
-            hasShortLots |= openingLots.getEntryShortLots(account.index, entry) > 0;
+        for (int row = account.firstOrderedRow; row != NO_ROW; row = orderedLots.getNextRow(row)) {
+            hasLongLots |= orderedLots.getLots(row, /* isOpening= */ true, /* isLong= */ true) > 0;
+            hasShortLots |= orderedLots.getLots(row, /* isOpening= */ true, /* isLong= */ false) > 0;
         }
         return hasLongLots && hasShortLots;
     }
 
-    public long getUnreservedLots(int account, int contract, boolean isLong) {
-        return table.getUnreservedLots(PositionTable.toKey(account, contract, isLong));
+    /** Must precede the first change of the order's lots. */
+    public void addOrder(Order order, AccountState account) {
+        order.orderedRow = orderedLots.acquireRow(account, order.contract);
     }
 
-    /** For {@code Prefetcher}: reads the rows of the keys, and returns a meaningless sum. */
-    public long loadLots(long[] keys, int count) {
-        return table.loadRows(keys, count);
+    /** Follows the release of the order's last lots. */
+    public void removeOrder(Order order, AccountState account) {
+        orderedLots.releaseRow(account, order.orderedRow);
     }
 
-    /** For {@code Prefetcher}: reads the held and the closing lots of the accounts, and returns a meaningless sum. */
-    public long loadPortfolios(int[] accountIndexes, int count) {
-        return heldLots.loadRows(accountIndexes, count) + closingLots.loadRows(accountIndexes, count);
+    /** Adds {@code lots}, which may be negative, to {@link Order#reservedOpeningLots}. */
+    public void addOpeningLots(Order order, AccountState account, int lots) {
+        order.reservedOpeningLots += lots;
+        orderedLots.addLots(account, order.orderedRow, /* isOpening= */ true, /* isLong= */ order.isBuy, lots);
     }
 
-    /** Like {@link #loadPortfolios}, for the lots of the opening orders. */
-    public long loadOpeningLots(int[] accountIndexes, int count) {
-        return openingLots.loadRows(accountIndexes, count);
-    }
-
-    public void reserveLots(Order closingOrder, int lots) {
-        table.addLots(toKey(closingOrder), 0, -lots);
-        addClosingLots(closingOrder, lots);
-    }
-
-    public void releaseLots(Order closingOrder, int lots) {
-        table.addLots(toKey(closingOrder), 0, lots);
-        addClosingLots(closingOrder, -lots);
-    }
-
-    public void applyFill(Order order, int lots) {
-        if (order.isOpening) {
-            table.addPosition(toKey(order), lots);
-        } else {
-            table.addLots(toKey(order), -lots, 0);
-            addClosingLots(order, -lots);
+    /** Reserves {@code lots} of the position for {@code close}, or releases them if they are negative. */
+    public void addClosingLots(Order close, AccountState account, int lots) {
+        orderedLots.addLots(account, close.orderedRow, /* isOpening= */ false, /* isLong= */ !close.isBuy, lots);
+        if (lots > 0) {
+            checkReservation(account, close.orderedRow, close.contract, /* isLong= */ !close.isBuy);
         }
-        int change = order.isOpening ? lots : -lots;
-        heldLots.addLots(order.account, order.contract, order.isLongSide(), change);
-        AccountState account = accounts.getAccount(order.account);
-        account.longLots += order.isLongSide() ? change : 0;
-        account.shortLots += order.isLongSide() ? 0 : change;
     }
 
-    /** Removes held lots that no order has reserved. */
+    public void applyFill(Order order, AccountState account, int lots) {
+        if (!order.isOpening) {
+            addClosingLots(order, account, -lots);
+        }
+        addHeldLots(account, order.contract, order.isLongSide(), order.isOpening ? lots : -lots);
+    }
+
+    /** Removes held lots that no close has reserved. */
     public void removeLots(AccountState account, int contract, boolean isLong, long lots) {
-        table.addLots(PositionTable.toKey(account.index, contract, isLong), -lots, -lots);
-        heldLots.addLots(account.index, contract, isLong, -lots);
-        account.longLots -= isLong ? lots : 0;
-        account.shortLots -= isLong ? 0 : lots;
+        addHeldLots(account, contract, isLong, -lots);
+        checkReservation(account, orderedLots.findRow(account.index, contract), contract, isLong);
     }
 
+    /** Writes each side with lots, ordered by account, contract and side. */
     public void writeSnapshot(DataOutput output) throws IOException {
-        table.writeSnapshot(output);
+        int sideCount = 0;
+        for (AccountState account : accounts.getAccounts()) {
+            for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {
+                sideCount += Long.signum(heldLots.getEntryLongLots(account.index, entry))
+                        + Long.signum(heldLots.getEntryShortLots(account.index, entry));
+            }
+        }
+        output.writeInt(sideCount);
+        for (AccountState account : accounts.getAccounts()) {
+            for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {
+                int contract = heldLots.getEntryContract(account.index, entry);
+                writeSide(output, account, contract << 1, heldLots.getEntryShortLots(account.index, entry));
+                writeSide(output, account, contract << 1 | 1, heldLots.getEntryLongLots(account.index, entry));
+            }
+        }
     }
 
-    /** The accounts and the orders must be restored first, because the reservations follow from them. */
+    /** The accounts and the orders must be restored first, because the ordered lots follow from them. */
     public void readSnapshot(DataInput input, OrderTable orders) throws IOException {
-        table = PositionTable.readSnapshot(input, accounts);
-        heldLots = copyHeldLots();
+        heldLots = new PositionStore();
+        Snapshots.readEach(input, () -> {
+            int account = input.readInt() - 1;
+            int contractAndSide = input.readInt();
+            heldLots.addLots(account, contractAndSide >>> 1, (contractAndSide & 1) != 0, input.readLong());
+        });
         initializeAccounts();
         for (Order order : orders.listOrders()) {
-            if (!order.isOpening) {
-                reserveLots(order, order.heldLots);
-            }
-            countOpeningLots(order, order.reservedOpeningLots);
+            AccountState account = accounts.getAccount(order.account);
+            addOrder(order, account);
+            addClosingLots(order, account, order.isOpening ? 0 : order.heldLots);
+            orderedLots.addLots(
+                    account, order.orderedRow, /* isOpening= */ true, order.isBuy, order.reservedOpeningLots);
         }
     }
 
-    private void countOpeningLots(Order order, int lots) {
-        openingLots.addLots(order.account, order.contract, /* longSide= */ order.isBuy, lots);
-        accounts.getAccount(order.account).closingLots += lots;
+    private void addHeldLots(AccountState account, int contract, boolean isLong, long lots) {
+        heldLots.addLots(account.index, contract, isLong, lots);
+        account.longLots += isLong ? lots : 0;
+        account.shortLots += isLong ? 0 : lots;
     }
 
-    private void addClosingLots(Order closingOrder, int lots) {
-        closingLots.addLots(closingOrder.account, closingOrder.contract, closingOrder.isLongSide(), lots);
-        accounts.getAccount(closingOrder.account).closingLots += lots;
+    private void checkReservation(AccountState account, int row, int contract, boolean isLong) {
+        Invariant.check(
+                orderedLots.getLots(row, /* isOpening= */ false, isLong)
+                        <= heldLots.getLots(account.index, contract, isLong),
+                "the closes of an account in a contract reserve at most its held lots",
+                account.index,
+                contract);
     }
 
     private void initializeAccounts() {
         for (AccountState account : accounts.getAccounts()) {
             heldLots.reserveCapacity(account.index, heldLots.getEntryCount(account.index) + SPARE_ENTRY_COUNT);
-            closingLots.reserveCapacity(account.index, SPARE_ENTRY_COUNT);
-            openingLots.reserveCapacity(account.index, SPARE_ENTRY_COUNT);
+            heldLots.setCost(account.index, 0);
             account.longLots = 0;
             account.shortLots = 0;
             for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {
@@ -159,26 +168,12 @@ public final class Positions {
         }
     }
 
-    private static PositionTable createTable(AccountStates accounts, PositionStore held) {
-        int entryCount = accounts.getAccounts().stream()
-                .mapToInt(account -> held.getEntryCount(account.index))
-                .sum();
-        PositionTable table = new PositionTable(accounts, entryCount);
-        for (AccountState account : accounts.getAccounts()) {
-            int index = account.index;
-            for (int entry = 0; entry < held.getEntryCount(index); entry++) {
-                int contract = held.getEntryContract(index, entry);
-                table.addPosition(
-                        PositionTable.toKey(index, contract, /* isLong= */ true), held.getEntryLongLots(index, entry));
-                table.addPosition(
-                        PositionTable.toKey(index, contract, /* isLong= */ false),
-                        held.getEntryShortLots(index, entry));
-            }
+    private static void writeSide(DataOutput output, AccountState account, int contractAndSide, long lots)
+            throws IOException {
+        if (lots > 0) {
+            output.writeInt(account.index + 1);
+            output.writeInt(contractAndSide);
+            output.writeLong(lots);
         }
-        return table;
-    }
-
-    private static long toKey(Order order) {
-        return PositionTable.toKey(order.account, order.contract, order.isLongSide());
     }
 }

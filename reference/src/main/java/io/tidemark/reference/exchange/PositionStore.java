@@ -151,7 +151,11 @@ public final class PositionStore {
 
     /** Returns the number of contracts in which the account has lots. They are entries 0 and up, in contract order. */
     public int getEntryCount(int account) {
-        return (int) getRow(account)[ENTRY_COUNT];
+        return getEntryCount(getRow(account));
+    }
+
+    public static int getEntryCount(long[] row) {
+        return (int) row[ENTRY_COUNT];
     }
 
     /** Returns the entry of {@code contract}, or a negative value. */
@@ -160,15 +164,27 @@ public final class PositionStore {
     }
 
     public int getEntryContract(int account, int entry) {
-        return (int) rows[account][toOffset(entry)];
+        return getEntryContract(rows[account], entry);
+    }
+
+    public static int getEntryContract(long[] row, int entry) {
+        return (int) row[toOffset(entry)];
     }
 
     public long getEntryLongLots(int account, int entry) {
-        return rows[account][toOffset(entry) + LONG_LOTS];
+        return getEntryLongLots(rows[account], entry);
+    }
+
+    public static long getEntryLongLots(long[] row, int entry) {
+        return row[toOffset(entry) + LONG_LOTS];
     }
 
     public long getEntryShortLots(int account, int entry) {
-        return rows[account][toOffset(entry) + SHORT_LOTS];
+        return getEntryShortLots(rows[account], entry);
+    }
+
+    public static long getEntryShortLots(long[] row, int entry) {
+        return row[toOffset(entry) + SHORT_LOTS];
     }
 
     /** Makes room for {@code entryCount} contracts, so that the account allocates nothing until it has more. */
@@ -176,18 +192,27 @@ public final class PositionStore {
         reserveEntries(account, entryCount);
     }
 
-    /** For prefetching: reads the start, the middle and the end of each account's row, and returns a meaningless sum. */
-    public long loadRows(int[] accounts, int count) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += accounts[index] < 0 ? 0 : getRow(accounts[index]).length;
-        }
-        for (int index = 0; index < count; index++) {
-            long[] row = accounts[index] < 0 ? EMPTY_ROW : getRow(accounts[index]);
-            int last = toOffset((int) row[ENTRY_COUNT]) - 1;
-            sum += row[last / 3] + row[last - last / 3] + row[last];
-        }
-        return sum;
+    /** For prefetching: reads the reference to the account's row, and returns a meaningless value. */
+    public int loadReference(int account) {
+        return getRow(account) == EMPTY_ROW ? 1 : 0;
+    }
+
+    /** For prefetching: reads the account's first twelve entries, and returns a meaningless sum. */
+    public long loadFirstEntries(int account) {
+        long[] row = getRow(account);
+        int last = toOffset((int) row[ENTRY_COUNT]) - 1;
+        return row[Math.min(8, last)]
+                + row[Math.min(16, last)]
+                + row[Math.min(24, last)]
+                + row[Math.min(32, last)]
+                + row[Math.min(40, last)];
+    }
+
+    /** For prefetching: reads the last entry, and that of {@code contract} if the account holds every contract. Returns a meaningless sum. */
+    public long loadEntry(int account, int contract) {
+        long[] row = getRow(account);
+        int last = toOffset((int) row[ENTRY_COUNT]) - 1;
+        return row[last] + row[Math.min(toOffset(contract), last)];
     }
 
     /** Writes the versioned binary form. Equal contents give equal bytes, whatever their history. */
@@ -235,7 +260,8 @@ public final class PositionStore {
         return row;
     }
 
-    private long[] getRow(int account) {
+    /** Returns the account's row, which a loop reads faster through the static accessors. It is valid until the account changes. */
+    public long[] getRow(int account) {
         return account < rows.length ? rows[account] : EMPTY_ROW;
     }
 

@@ -10,6 +10,9 @@ import java.util.stream.Stream;
  * process share one copy.
  */
 public final class PortfolioTerms {
+    /** With more spreads, a bit set for each product would be mostly empty. */
+    private static final int MAX_MASKED_SPREAD_COUNT = 512;
+
     // By contract.
     public final int[] products;
     public final int[] weights;
@@ -30,6 +33,9 @@ public final class PortfolioTerms {
     // By spread, in priority order.
     public final Spread[] spreads;
     final int[] secondLegs;
+
+    /** By group of 64 spreads and by product: the set of those whose first leg it is, and then that of the second leg. */
+    private final long[][] legMasks;
 
     public PortfolioTerms(List<Product> productList, List<Contract> contracts, List<Spread> spreadList) {
         products = contracts.stream().mapToInt(Contract::product).toArray();
@@ -57,6 +63,12 @@ public final class PortfolioTerms {
         contractsByProduct = toArrays(contractIndexes);
         firstLegSpreads = toArrays(spreadIndexes);
         linkedProducts = toArrays(links);
+        int maskedCount = spreads.length <= MAX_MASKED_SPREAD_COUNT ? spreads.length : 0;
+        legMasks = new long[(maskedCount + Long.SIZE - 1) / Long.SIZE][2 * productList.size()];
+        for (int index = 0; index < maskedCount; index++) {
+            legMasks[index / Long.SIZE][2 * spreads[index].productA()] |= 1L << index;
+            legMasks[index / Long.SIZE][2 * spreads[index].productB() + 1] |= 1L << index;
+        }
     }
 
     /**
@@ -64,6 +76,9 @@ public final class PortfolioTerms {
      * their number. {@code indexesByProduct} is negative for every other product.
      */
     public int findSpreads(int[] heldProducts, int productCount, int[] indexesByProduct, int[] result) {
+        if (spreads.length <= MAX_MASKED_SPREAD_COUNT) {
+            return findMaskedSpreads(heldProducts, productCount, result);
+        }
         int count = 0;
         for (int index = 0; index < productCount; index++) {
             for (int spread : firstLegSpreads[heldProducts[index]]) {
@@ -74,6 +89,24 @@ public final class PortfolioTerms {
         }
         if (count > 1) {
             Arrays.sort(result, 0, count);
+        }
+        return count;
+    }
+
+    /** Needs no sort, and no branch for each product. */
+    private int findMaskedSpreads(int[] heldProducts, int productCount, int[] result) {
+        int count = 0;
+        for (int group = 0; group < legMasks.length; group++) {
+            long[] masks = legMasks[group];
+            long withFirstLeg = 0;
+            long withSecondLeg = 0;
+            for (int index = 0; index < productCount; index++) {
+                withFirstLeg |= masks[2 * heldProducts[index]];
+                withSecondLeg |= masks[2 * heldProducts[index] + 1];
+            }
+            for (long bits = withFirstLeg & withSecondLeg; bits != 0; bits &= bits - 1) {
+                result[count++] = group * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
         }
         return count;
     }
