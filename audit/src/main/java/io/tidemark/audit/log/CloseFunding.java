@@ -101,8 +101,7 @@ final class CloseFunding {
         long credit = portfolio.computeOffsetMargin(scratch, SCRATCH_ACCOUNT);
         if (gateway.hasUnconfirmedFills(account)) {
             return null;
-        } else if (hasExactMarks && addedReserve > Math.max(1, credit)) {
-            // A close takes one cent if a fill that the gateway lacks may have opened a hedge.
+        } else if (hasExactMarks && addedReserve > Math.max(0, credit)) {
             return "reserves %s of a hedge credit of %s".formatted(Money.format(addedReserve), Money.format(credit));
         }
         long need = credit == 0 ? 0 : computeNeed(acceptance, credit, retainedLotMargin);

@@ -7,6 +7,9 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.CarriedPositions;
+import io.tidemark.reference.exchange.Exchange;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 
@@ -76,19 +79,19 @@ class UnfundedReserveTest {
             assertResponse(createClose(X1, Side.SELL, 40, "91"), Reason.CREDIT_UNAVAILABLE);
         }
 
-        /** B703. At the upper limit of X2, the close needs 7,500. */
+        /** At the upper limit of X2, the close would need 7,500. */
         @Test
-        void unfundedCloseOnAnUnreachableEngineIsCancelledThroughTheShard() {
+        void closeSurvivesARestartInWhichTheEnginesStartLast() {
             var close = createClose(X2, Side.BUY, 50, "100");
             assertSucceeds(close);
-            exchange.getCluster().blockGroupLink(0, getEngineGroup(1));
-            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            for (int engine = 0; engine < 2; engine++) {
+                exchange.getCluster().getGroupNodes(getEngineGroup(engine)).forEach(node -> node.pauseProcess());
+            }
 
-            runForMs(2_500);
-
-            assertThat(exchange.getEngine(1).getLiveOrderCount()).isZero();
+            runForMs(5_000);
             healFaults();
-            assertThat(describeEvents(close)).containsExactly("accepted 50", "cancelled 50 insufficient_funds");
+
+            assertThat(describeEvents(close)).containsExactly("accepted 50");
         }
 
         private void markLongLegDown() {
@@ -116,6 +119,42 @@ class UnfundedReserveTest {
                     .isEqualTo(100_00);
             healFaults();
             assertResponse(createBuy(0, 1, "50"), Reason.MARGIN_CALL);
+        }
+    }
+
+    /** Long 200 X and short 200 Y, with lot margins of 100 and a credit of 70%. The member has 2,400 available. */
+    @Nested
+    class Spread extends ScriptedTest {
+        Spread() {
+            super(createSpread());
+        }
+
+        /** The opening order reserves 1,400, and the close needs 1,440. The audit once took it for more than a step. */
+        @Test
+        void reserveOfAnEarlierOrderPartlyFundsAStep() {
+            assertSucceeds(createOrder(0, 1, Side.BUY, Effect.OPEN, 10, "100"));
+            assertFunds("2400", "12000");
+
+            assertSucceeds(createClosingSell(0, 36, "100"));
+            assertFunds("2400", "12000");
+        }
+
+        private static Exchange createSpread() {
+            ReferenceData referenceData = ReferenceData.builder()
+                    .addProduct("P", "0.1", "0", 1_000, 1_000)
+                    .addProduct("Q", "0.1", "0", 1_000, 1_000)
+                    .addSpread("P", 1, "Q", 1, "0.7")
+                    .addContract("X", "P", 0, "10", "0.01", "100", "50", "150", "0", 1)
+                    .addContract("Y", "Q", 0, "10", "0.01", "100", "50", "150", "0", 1)
+                    .addMember("M0", "14400")
+                    .addAccount("A0", "M0", 0, "")
+                    .build();
+            return new Exchange(
+                    referenceData,
+                    CarriedPositions.builder(referenceData)
+                            .add(0, 0, 200, 0)
+                            .add(0, 1, 0, 200)
+                            .build());
         }
     }
 
