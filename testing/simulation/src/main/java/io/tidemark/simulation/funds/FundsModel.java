@@ -3,6 +3,7 @@ package io.tidemark.simulation.funds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.simulation.funds.ModelAccount.ModelOrder;
+import io.tidemark.simulation.funds.ModelAccount.OrderVersion;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -13,6 +14,7 @@ import java.util.function.LongSupplier;
  * <p>A new mark, rate or settlement is a <em>change</em>, which can itself take a member beyond its funds, and so can the later fill
  * of an order that preceded it. So the promise covers the orders that were sent once the latest change had to bind, and these may not
  * raise the requirement above the larger of the equity and the requirement at that change. Without a change, it covers every order.
+ * From then on, the funds that the member can still spend must fit too.
  */
 final class FundsModel {
     /** A mark binds within 2 s. The rest is for the commits of a recall. */
@@ -32,6 +34,12 @@ final class FundsModel {
 
     /** The cash, less the cost of the positions. */
     private long balanceCents;
+
+    /** What fills have lost within their tolerance, which needs no funds. */
+    private long toleratedLossCents;
+
+    /** Of the latest check. Only the end of an order lowers it without a new check. */
+    private long worstRequirement;
 
     private long changeTimeNs = NEVER_NS;
     private long requirementAtChange;
@@ -53,26 +61,31 @@ final class FundsModel {
         return tightCheckCount;
     }
 
+    boolean hasConstantTerms() {
+        return changeTimeNs == NEVER_NS;
+    }
+
     /** {@code sendTimeNs} is not later than the client's request. */
     void addOrder(ModelAccount account, ModelOrder order, long sendTimeNs) {
-        boolean mayRelyOnLease = leaseFaultCount > 0 || leaseFaultEndNs + BINDING_TIME_NS > sendTimeNs;
-        order.isCurrent = pendingCommandCount == 0
-                && sendTimeNs >= changeTimeNs + BINDING_TIME_NS + (mayRelyOnLease ? LEASE_NS : 0);
+        order.isCurrent = isChangeBinding(sendTimeNs);
         account.orders.add(order);
         isCheckDue |= order.isCurrent;
     }
 
-    void replaceOrder(ModelOrder order, long quantity) {
-        order.quantity = quantity;
+    void replaceOrder(ModelOrder order, OrderVersion version) {
+        order.version = version;
         isCheckDue |= order.isCurrent;
     }
 
     void fillOrder(ModelAccount account, ModelOrder order, long lots, long price) {
-        long addedLots = order.isOpening ? lots : -lots;
         order.filledQuantity += lots;
-        account.getLots(order.isLong)[order.contract] += addedLots;
-        balanceCents -= (order.isLong ? addedLots : -addedLots) * MarginModel.computeLotValue(price);
-        if (!order.isCurrent || price != margin.marks[order.contract]) {
+        account.getLots(order.isLong())[order.contract] += order.version.isOpening() ? lots : -lots;
+        balanceCents -= (order.isBuy ? lots : -lots) * MarginModel.computeLotValue(price);
+        long lotLoss = margin.computeLotLoss(order.contract, order.isBuy, price);
+        toleratedLossCents += lots * Math.max(0, Math.min(lotLoss, margin.computeToleratedLotLoss(order.contract)));
+        // A margin call at the latest change excuses the same difference of requirement and equity.
+        requirementAtChange -= lots * lotLoss;
+        if (!order.isCurrent || (lotLoss > 0 && order.version.isOpening())) {
             recordChange();
         }
         isCheckDue = true;
@@ -127,30 +140,47 @@ final class FundsModel {
         leaseFaultEndNs = clock.getAsLong();
     }
 
-    /** @throws AssertionError if the promise is broken */
-    void verifyFunds() {
-        if (!isCheckDue || pendingCommandCount > 0) {
+    /**
+     * @param spendableCents what the shard can grant and the gateways with a lease have idle, all of which further orders could take
+     * @throws AssertionError if the promise is broken
+     */
+    void verifyFunds(long spendableCents) {
+        if (pendingCommandCount > 0) {
             return;
         }
-        isCheckDue = false;
-        long worstRequirement = accounts.stream()
-                .mapToLong(account -> account.computeWorstRequirement(margin))
-                .sum();
-        long equity = balanceCents + computePositionValue();
         long maxLotMargin = 0;
         for (int contract = 0; contract < margin.marks.length; contract++) {
             maxLotMargin = Math.max(maxLotMargin, margin.computeLotMargin(contract));
         }
-        if (worstRequirement > Math.max(equity, requirementAtChange) + MAX_STEP_LOTS * maxLotMargin) {
+        long equity = balanceCents + computePositionValue();
+        long tolerance = toleratedLossCents + MAX_STEP_LOTS * maxLotMargin;
+        long maxRequirement = spendableCents > 0 && isChangeBinding(clock.getAsLong())
+                ? equity + tolerance - spendableCents
+                : Math.max(equity, requirementAtChange) + tolerance;
+        if (!isCheckDue && worstRequirement <= maxRequirement) {
+            return;
+        }
+        isCheckDue = false;
+        worstRequirement = accounts.stream()
+                .mapToLong(account -> account.computeWorstRequirement(margin))
+                .sum();
+        if (worstRequirement > maxRequirement) {
             throw new AssertionError("accepted orders can raise the requirement to " + worstRequirement
-                    + " cents, on an equity of " + equity + " and a requirement of " + requirementAtChange
-                    + " at the latest change; marks " + Arrays.toString(margin.marks) + ", accounts " + accounts);
+                    + " cents, above " + maxRequirement + ", on an equity of " + equity + " with " + spendableCents
+                    + " spendable and a requirement of " + requirementAtChange + " at the latest change; time "
+                    + clock.getAsLong() + " ns, marks " + Arrays.toString(margin.marks) + ", accounts " + accounts);
         }
         tightCheckCount += worstRequirement + 100 * maxLotMargin > equity ? 1 : 0;
     }
 
+    private boolean isChangeBinding(long timeNs) {
+        boolean mayRelyOnLease = leaseFaultCount > 0 || leaseFaultEndNs + BINDING_TIME_NS > timeNs;
+        return pendingCommandCount == 0 && timeNs >= changeTimeNs + BINDING_TIME_NS + (mayRelyOnLease ? LEASE_NS : 0);
+    }
+
     private void recordChange() {
         changeTimeNs = clock.getAsLong();
+        isCheckDue = true;
         requirementAtChange = 0;
         for (ModelAccount account : accounts) {
             account.orders.forEach(order -> order.isCurrent = false);

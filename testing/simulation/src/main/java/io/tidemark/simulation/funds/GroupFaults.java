@@ -38,8 +38,8 @@ final class GroupFaults {
         int gateway = random.nextInt(HedgeExchange.MEMBER_GATEWAY_COUNT);
         int engine = random.nextInt(layout.engineCount());
         int engineGroup = layout.getEngineGroup(engine);
-        int shardGroup = layout.getShardGroup(0);
-        switch (random.nextInt(4) > 0 ? preferredKind : random.nextInt(KIND_COUNT)) {
+        int shardGroup = layout.getShardGroup(random.nextInt(6) == 0 ? 0 : layout.getOwnerShard(HedgeExchange.MEMBER));
+        switch (random.nextInt(3) > 0 ? preferredKind : random.nextInt(KIND_COUNT)) {
             case 0, 1, 2 -> disturbLink(gateway, engineGroup);
             case 3, 4 -> disturbLink(engineGroup, shardGroup);
             case 5 -> disturbLink(engineGroup, layout.getEngineGroup((engine + 1) % layout.engineCount()));

@@ -11,76 +11,54 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.simulation.Call;
 import io.tidemark.simulation.SimulatedExchange;
 import io.tidemark.simulation.SimulatedRequest;
 import io.tidemark.simulation.SimulatedRequest.NewOrder;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** A member that opens, closes and withdraws at the limit of its funds, its counterparty, and an operator. All orders are at the mark. */
+/** A member that opens, closes and withdraws at the limit of its funds, and its counterparty. Opening orders are at the mark. */
 final class HedgeWorkload {
-    private record PendingCall(Call call, long sendTimeNs, Consumer<Reason> responseHandler) {}
-
-    /** One percent, in the units of a rate. */
-    private static final long RATE_PERCENT = 100;
-
     private final SimulatedExchange exchange;
+    private final HedgeExchange definition;
+    private final PendingCalls calls;
+    private final HedgeOperator operator;
     private final FundsModel model;
-    private final int counterpartyAccount;
     private final RandomGenerator random;
-    private final Consumer<String> trace;
-    private final long[] settlementPrices;
-    private final BitSet expiredContracts = new BitSet();
-    private final List<PendingCall> pendingCalls = new ArrayList<>();
     private final List<NewOrder> restingOrders = new ArrayList<>();
-    private boolean isCommandPending;
-    private long lastId;
+
+    /** Whether some closes are small enough for a step. */
+    final boolean takesSteps;
 
     HedgeWorkload(
             SimulatedExchange exchange,
+            HedgeExchange definition,
+            PendingCalls calls,
+            HedgeOperator operator,
             FundsModel model,
-            int counterpartyAccount,
-            RandomGenerator random,
-            Consumer<String> trace) {
+            RandomGenerator random) {
         this.exchange = exchange;
+        this.definition = definition;
+        this.calls = calls;
+        this.operator = operator;
         this.model = model;
-        this.counterpartyAccount = counterpartyAccount;
         this.random = random;
-        this.trace = trace;
-        settlementPrices = model.margin.marks.clone();
-    }
-
-    /** Passes the responses that have arrived to the model. */
-    void pollResponses() {
-        pendingCalls.removeIf(pending -> {
-            if (pending.call().isAnswered()) {
-                trace.accept(pending.call().toString());
-                pending.responseHandler().accept(pending.call().getReason());
-            }
-            return pending.call().isAnswered();
-        });
-    }
-
-    /** Returns the send time of the oldest request of {@code account} that has no response. */
-    long findOldestSendTimeNs(int account) {
-        return pendingCalls.stream()
-                .filter(pending -> pending.call().getRequest() instanceof NewOrder order && order.account() == account)
-                .mapToLong(PendingCall::sendTimeNs)
-                .min()
-                .orElseThrow();
+        takesSteps = random.nextInt(4) == 0;
     }
 
     void sendMemberRequest() {
         switch (random.nextInt(20)) {
             case 0, 1, 2, 3, 4, 5 -> sendClose();
             case 6, 7, 8, 9 ->
-                sendOrder(drawAccount(), drawContract(), drawSide(), Effect.OPEN, drawQuantity(/* maxUnits= */ 4));
+                sendOrder(
+                        drawAccount(),
+                        operator.drawContract(),
+                        drawSide(),
+                        Effect.OPEN,
+                        drawQuantity(/* maxUnits= */ 4));
             case 10, 11, 12, 13 -> sendCounterpartyOrder();
             case 14, 15 -> cancelOrder();
             case 16 -> replaceOrder();
@@ -99,91 +77,63 @@ final class HedgeWorkload {
         }
     }
 
+    /** Opens lots until the funds are spent, has some orders filled, and spends what that frees. */
+    void spendAndFill() {
+        for (int round = 0; round < 2; round++) {
+            int account = drawAccount();
+            int contract = operator.drawContract();
+            Side side = drawSide();
+            for (int count = 0; count < 12; count++) {
+                sendOrder(
+                        round == 0 ? account : drawAccount(),
+                        contract,
+                        side,
+                        Effect.OPEN,
+                        drawQuantity(/* maxUnits= */ count < 6 ? 6 : 1));
+                exchange.runFor(Duration.ofMillis(random.nextInt(60)));
+            }
+            for (int count = 0; round == 0 && count < 12; count++) {
+                sendCounterpartyOrder();
+            }
+            exchange.runFor(Duration.ofMillis(random.nextInt(60)));
+        }
+    }
+
+    /** @throws AssertionError if funds stay frozen without an order, or the last cent cannot be withdrawn. No fault may be active */
+    void verifyRelease() {
+        cancelAllOrders();
+        exchange.waitUntilQuiescent();
+        exchange.executeRequest(operator.createCommand(new Command.ConfirmMarks(null)));
+        exchange.runFor(Duration.ofSeconds(2));
+        LedgerFunds funds = exchange.getLedgerFunds(MEMBER);
+        if (exchange.getFrozenFunds(MEMBER) + funds.blocked() != 0) {
+            throw new AssertionError(exchange.getFrozenFunds(MEMBER) + " cents are frozen without an order: " + funds);
+        }
+        long cents = funds.withdrawableEquity() - funds.requirement();
+        var withdrawal = new SimulatedRequest.Transfer(TransferType.WITHDRAW, MEMBER, calls.createId(), cents);
+        if (cents > 0 && exchange.executeRequest(withdrawal) != Reason.NONE) {
+            throw new AssertionError("the withdrawal of " + cents + " free cents was rejected: " + funds);
+        }
+    }
+
     void cancelAllOrders() {
         while (!restingOrders.isEmpty()) {
             cancelOrder();
         }
     }
 
-    /** Moves a product or one contract, usually within its daily limits. */
-    void moveMark() {
-        int contract = drawContract();
-        long settlementPrice = settlementPrices[contract];
-        boolean isWithinLimits = random.nextInt(8) > 0;
-        long price = settlementPrice * random.nextInt(isWithinLimits ? 91 : 75, isWithinLimits ? 110 : 126) / 100;
-        trace.accept("marking C" + contract + " at " + price);
-        sendRequest(
-                isWithinLimits && random.nextBoolean()
-                        ? createCommand(new Command.SetProductMark("C" + contract, price * PRICE_UNIT))
-                        : new SimulatedRequest.SetMark(contract, price * PRICE_UNIT),
-                reason -> {});
-    }
-
-    void changeMarginRate() {
-        int product = random.nextInt(MarginModel.PRODUCT_COUNT);
-        int percent = random.nextInt(5, 16);
-        sendCommand(
-                new Command.SetMarginRate("P" + product, percent * RATE_PERCENT),
-                () -> model.margin.marginPercents[product] = percent);
-    }
-
-    /** Settles at the marks, and usually lets one contract expire while more than two are left. */
-    void settleDay() {
-        long[] prices = model.margin.marks.clone();
-        boolean hasExpiry = prices.length - expiredContracts.cardinality() > 2 && random.nextInt(4) > 0;
-        int expiringContract = hasExpiry ? drawContract() : -1;
-        List<Command.ContractPrices> rows = new ArrayList<>();
-        List<Command.Expiry> expiries = new ArrayList<>();
-        for (int contract = 0; contract < prices.length; contract++) {
-            long price = prices[contract];
-            if (contract == expiringContract) {
-                expiries.add(new Command.Expiry("C" + contract, price * PRICE_UNIT));
-            } else if (!expiredContracts.get(contract)) {
-                rows.add(new Command.ContractPrices(
-                        "C" + contract,
-                        price * PRICE_UNIT,
-                        HedgeExchange.computeLimit(price, /* isUpper= */ false) * PRICE_UNIT,
-                        HedgeExchange.computeLimit(price, /* isUpper= */ true) * PRICE_UNIT));
-            }
-        }
-        sendCommand(new Command.Settle(null, rows, /* allowOutsideLimits= */ true, null, expiries), () -> {
-            System.arraycopy(prices, 0, settlementPrices, 0, prices.length);
-            if (expiringContract >= 0) {
-                expiredContracts.set(expiringContract);
-                model.expireContract(expiringContract, prices[expiringContract]);
-            }
-        });
-    }
-
-    private void sendCommand(Command command, Runnable modelChange) {
-        if (isCommandPending) {
-            return;
-        }
-        trace.accept("sending " + command);
-        isCommandPending = true;
-        model.beginCommand();
-        sendRequest(createCommand(command), reason -> {
-            if (reason == Reason.NONE) {
-                modelChange.run();
-            }
-            isCommandPending = false;
-            model.endCommand();
-        });
-    }
-
-    private SimulatedRequest createCommand(Command command) {
-        return new SimulatedRequest.OperatorCommand("change-" + ++lastId, command);
-    }
-
     private void sendClose() {
         int account = drawAccount();
         for (int attempt = 0; attempt < 16; attempt++) {
-            int contract = drawContract();
+            int contract = operator.drawContract();
             boolean isLong = random.nextBoolean();
             long heldUnits = model.accounts.get(account).getLots(isLong)[contract] / LOT_UNIT;
             if (heldUnits > 0) {
-                long quantity = drawQuantity(random.nextBoolean() ? heldUnits : Math.min(2, heldUnits));
-                sendOrder(account, contract, isLong ? Side.SELL : Side.BUY, Effect.CLOSE, quantity);
+                long quantity = takesSteps && random.nextInt(4) == 0
+                        ? random.nextInt(1, 12)
+                        : drawQuantity(random.nextBoolean() ? heldUnits : Math.min(2, heldUnits));
+                Effect effect = random.nextInt(4) == 0 ? Effect.AUTO : Effect.CLOSE;
+                sendOrder(account, contract, isLong ? Side.SELL : Side.BUY, effect, quantity);
                 return;
             }
         }
@@ -193,15 +143,15 @@ final class HedgeWorkload {
         if (!restingOrders.isEmpty()) {
             NewOrder target = restingOrders.get(random.nextInt(restingOrders.size()));
             var order = new NewOrder(
-                    counterpartyAccount,
-                    ++lastId,
+                    definition.getCounterpartyAccount(),
+                    calls.createId(),
                     target.contract(),
                     target.side() == Side.BUY ? Side.SELL : Side.BUY,
                     Effect.OPEN,
                     random.nextBoolean() ? target.quantity() : drawQuantity(target.quantity() / LOT_UNIT),
                     target.price(),
                     TimeInForce.IOC);
-            sendRequest(order, reason -> {});
+            calls.sendRequest(order, reason -> {});
         }
     }
 
@@ -210,10 +160,10 @@ final class HedgeWorkload {
         if (listRestingSides(contract).anyMatch(isBuy -> isBuy != (side == Side.BUY)) && random.nextInt(5) > 0) {
             return;
         }
-        long price = model.margin.marks[contract] * PRICE_UNIT;
-        var order = new NewOrder(account, ++lastId, contract, side, effect, quantity, price, TimeInForce.DAY);
+        long price = drawPrice(contract, side, effect);
+        var order = new NewOrder(account, calls.createId(), contract, side, effect, quantity, price, TimeInForce.DAY);
         restingOrders.add(order);
-        sendRequest(order, reason -> {
+        calls.sendRequest(order, reason -> {
             if (reason != Reason.NONE) {
                 restingOrders.remove(order);
             }
@@ -224,14 +174,14 @@ final class HedgeWorkload {
     private Stream<Boolean> listRestingSides(int contract) {
         return model.accounts.stream()
                 .flatMap(account -> account.orders.stream())
-                .filter(order -> order.contract == contract && order.filledQuantity < order.quantity)
-                .map(order -> order.isLong == order.isOpening);
+                .filter(order -> order.contract == contract && order.getOpenLots() > 0)
+                .map(order -> order.isBuy);
     }
 
     private void cancelOrder() {
         if (!restingOrders.isEmpty()) {
             NewOrder order = restingOrders.remove(random.nextInt(restingOrders.size()));
-            sendRequest(new SimulatedRequest.Cancel(order.account(), order.orderId()), reason -> {});
+            calls.sendRequest(new SimulatedRequest.Cancel(order.account(), order.orderId()), reason -> {});
         }
     }
 
@@ -239,51 +189,49 @@ final class HedgeWorkload {
         if (!restingOrders.isEmpty()) {
             NewOrder order = restingOrders.get(random.nextInt(restingOrders.size()));
             long quantity = drawQuantity(order.quantity() / LOT_UNIT + 2);
-            sendRequest(
-                    new SimulatedRequest.Replace(order.account(), order.orderId(), quantity, order.price()),
-                    reason -> {});
+            long price = definition.hasLosingCloses() && order.effect() == Effect.CLOSE
+                    ? drawPrice(order.contract(), order.side(), order.effect())
+                    : order.price();
+            calls.sendRequest(
+                    new SimulatedRequest.Replace(order.account(), order.orderId(), quantity, price), reason -> {});
         }
     }
 
     /** Asks for all that the shard's figures leave, so that margin which was freed too early leaves the account. */
     private void withdrawFunds() {
         LedgerFunds funds = exchange.getLedgerFunds(MEMBER);
-        long cents = funds.withdrawableEquity() - funds.collected() - exchange.getFrozenFunds(MEMBER);
+        long cents = funds.withdrawableEquity()
+                - funds.collected()
+                - exchange.getFrozenFunds(MEMBER)
+                - (random.nextBoolean() ? funds.blocked() : 0);
         if (cents > 0) {
-            long sendTimeNs = getNowNs();
-            sendRequest(new SimulatedRequest.Transfer(TransferType.WITHDRAW, MEMBER, ++lastId, cents), reason -> {
-                if (reason == Reason.NONE) {
-                    model.addWithdrawal(cents, sendTimeNs);
-                }
-            });
+            long sendTimeNs = calls.getNowNs();
+            calls.sendRequest(
+                    new SimulatedRequest.Transfer(TransferType.WITHDRAW, MEMBER, calls.createId(), cents), reason -> {
+                        if (reason == Reason.NONE) {
+                            model.addWithdrawal(cents, sendTimeNs);
+                        }
+                    });
         }
     }
 
     private void depositFunds() {
-        long cents = drawQuantity(/* maxUnits= */ 12) * 100_00
+        long cents = drawQuantity(/* maxUnits= */ random.nextInt(6) == 0 ? 300 : 12) * 100_00
                 + (random.nextBoolean() ? exchange.getLedgerFunds(MEMBER).marginCall() : 0);
         model.addDeposit(cents);
-        sendRequest(new SimulatedRequest.Transfer(TransferType.DEPOSIT, MEMBER, ++lastId, cents), reason -> {});
-    }
-
-    private void sendRequest(SimulatedRequest request, Consumer<Reason> responseHandler) {
-        pendingCalls.add(new PendingCall(exchange.sendRequest(request), getNowNs(), responseHandler));
-    }
-
-    private long getNowNs() {
-        return exchange.getCluster().getScheduler().nanoTime();
+        calls.sendRequest(
+                new SimulatedRequest.Transfer(TransferType.DEPOSIT, MEMBER, calls.createId(), cents), reason -> {});
     }
 
     private int drawAccount() {
         return random.nextInt(model.accounts.size());
     }
 
-    private int drawContract() {
-        int contract;
-        do {
-            contract = random.nextInt(settlementPrices.length);
-        } while (expiredContracts.get(contract));
-        return contract;
+    private long drawPrice(int contract, Side side, Effect effect) {
+        long mark = model.margin.marks[contract];
+        boolean hasLoss = definition.hasLosingCloses() && effect == Effect.CLOSE && random.nextInt(3) == 0;
+        long loss = hasLoss ? mark * random.nextInt(2, 10) / 100 : 0;
+        return (side == Side.BUY ? mark + loss : mark - loss) * PRICE_UNIT;
     }
 
     private Side drawSide() {
@@ -291,6 +239,6 @@ final class HedgeWorkload {
     }
 
     private long drawQuantity(long maxUnits) {
-        return random.nextLong(1, maxUnits + 1) * LOT_UNIT;
+        return random.nextLong(1, Math.max(1, maxUnits) + 1) * LOT_UNIT;
     }
 }

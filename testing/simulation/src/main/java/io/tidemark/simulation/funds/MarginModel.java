@@ -3,7 +3,7 @@ package io.tidemark.simulation.funds;
 import java.util.List;
 
 /**
- * The margin formulas of {@code docs/formats.md}, for two products with one spread between them. Prices are in hundredths, and every
+ * The margin formulas of {@code docs/formats.md}, for two products with at most one spread between them. Prices are in hundredths, and every
  * multiplier is 10, so a lot is worth ten cents for each hundredth.
  */
 final class MarginModel {
@@ -12,19 +12,22 @@ final class MarginModel {
 
     record ModelContract(int product, int engine, int weight) {}
 
-    /** {@code ratios} has an element for each product. */
-    record ModelSpread(List<Integer> ratios, int creditPercent) {}
-
     final List<ModelContract> contracts;
-    final ModelSpread spread;
-    final long calendarChargeCents;
-    final long[] marks;
+
+    // By product.
+    final List<Integer> spreadRatios;
+    final long[] calendarChargeCents;
     final int[] marginPercents = {10, 10};
 
-    MarginModel(List<ModelContract> contracts, ModelSpread spread, long calendarChargeCents, long[] marks) {
+    final long[] marks;
+
+    /** Is 0 while the spread does not exist. */
+    int spreadCreditPercent;
+
+    MarginModel(List<ModelContract> contracts, List<Integer> spreadRatios, long calendarChargeCents, long[] marks) {
         this.contracts = contracts;
-        this.spread = spread;
-        this.calendarChargeCents = calendarChargeCents;
+        this.spreadRatios = spreadRatios;
+        this.calendarChargeCents = new long[] {calendarChargeCents, calendarChargeCents};
         this.marks = marks;
     }
 
@@ -35,6 +38,16 @@ final class MarginModel {
     long computeLotMargin(int contract) {
         int percent = marginPercents[contracts.get(contract).product()];
         return (Math.abs(computeLotValue(marks[contract])) * percent + 99) / 100;
+    }
+
+    /** Returns what a lot loses against the mark if it trades at {@code price}. It is negative for a gain. */
+    long computeLotLoss(int contract, boolean isBuy, long price) {
+        return computeLotValue(isBuy ? price - marks[contract] : marks[contract] - price);
+    }
+
+    /** Returns the loss that a lot may have without funds. */
+    long computeToleratedLotLoss(int contract) {
+        return computeLotMargin(contract) / 10;
     }
 
     /** Returns the requirement of one account in cents. The arrays have an element for each contract. */
@@ -56,18 +69,15 @@ final class MarginModel {
         long spreadCount = Long.MAX_VALUE;
         for (int product = 0; product < PRODUCT_COUNT; product++) {
             requirement += Math.abs(scans[product])
-                    + calendarChargeCents * Math.min(longDeltas[product], shortDeltas[product]);
+                    + calendarChargeCents[product] * Math.min(longDeltas[product], shortDeltas[product]);
             deltas[product] = longDeltas[product] - shortDeltas[product];
-            spreadCount = Math.min(
-                    spreadCount, Math.abs(deltas[product]) / spread.ratios().get(product));
+            spreadCount = Math.min(spreadCount, Math.abs(deltas[product]) / spreadRatios.get(product));
         }
         if (deltas[0] * deltas[1] < 0) {
             for (int product = 0; product < PRODUCT_COUNT; product++) {
-                long legDelta = spreadCount * spread.ratios().get(product);
-                requirement -= spread.creditPercent()
-                        * legDelta
-                        * Math.abs(scans[product])
-                        / (100 * Math.abs(deltas[product]));
+                long legDelta = spreadCount * spreadRatios.get(product);
+                requirement -=
+                        spreadCreditPercent * legDelta * Math.abs(scans[product]) / (100 * Math.abs(deltas[product]));
             }
         }
         return Math.min(requirement, grossMargin);

@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.simulation.MessageListener;
 import io.tidemark.simulation.funds.ModelAccount.ModelOrder;
+import io.tidemark.simulation.funds.ModelAccount.OrderVersion;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,16 +52,16 @@ final class MessageObserver implements MessageListener {
                 AmendOrderDecoder amend = Messages.wrapDecoder(new AmendOrderDecoder(), buffer, offset);
                 Entry entry = entries.get(new OrderKey(sourceGroup, amend.orderKey()));
                 if (entry != null) {
-                    entry.order().unconfirmedQuantities.add(amend.quantity());
+                    entry.order().unconfirmedVersions.add(toVersion(amend.quantity(), amend.price(), amend.effect()));
                 }
             }
             case OrderAmendedDecoder.TEMPLATE_ID -> {
                 OrderAmendedDecoder amended = Messages.wrapDecoder(new OrderAmendedDecoder(), buffer, offset);
                 Entry entry = entries.get(new OrderKey(group, amended.orderKey()));
                 if (entry != null) {
-                    int quantity = entry.order().unconfirmedQuantities.remove();
+                    OrderVersion version = entry.order().unconfirmedVersions.remove();
                     if (amended.reason() == Reason.NONE) {
-                        model.replaceOrder(entry.order(), Math.max(quantity, entry.order().filledQuantity));
+                        model.replaceOrder(entry.order(), version);
                     }
                 }
             }
@@ -85,7 +86,11 @@ final class MessageObserver implements MessageListener {
             case PriceSetDecoder.TEMPLATE_ID ->
                 Messages.wrapDecoder(new PriceSetDecoder(), buffer, offset)
                         .contracts()
-                        .forEach(row -> model.setMark(row.contract(), row.mark() / HedgeExchange.PRICE_UNIT));
+                        .forEach(row -> {
+                            if (row.contract() < model.margin.marks.length) {
+                                model.setMark(row.contract(), row.mark() / HedgeExchange.PRICE_UNIT);
+                            }
+                        });
             default -> {}
         }
     }
@@ -96,12 +101,18 @@ final class MessageObserver implements MessageListener {
         if (place.account() >= model.accounts.size() || place.refusal() != Reason.NONE || isFenced) {
             return;
         }
-        boolean isOpening = place.effect() == Effect.OPEN;
         var order = new ModelOrder(
-                place.contract(), place.epoch(), isOpening, isOpening == (place.side() == Side.BUY), place.quantity());
+                place.contract(),
+                place.epoch(),
+                place.side() == Side.BUY,
+                toVersion(place.quantity(), place.price(), place.effect()));
         ModelAccount account = model.accounts.get(place.account());
         entries.put(new OrderKey(gateway, place.orderKey()), new Entry(account, order));
         model.addOrder(account, order, sendTimeFinder.applyAsLong(place.account()));
+    }
+
+    private static OrderVersion toVersion(int quantity, long price, Effect effect) {
+        return new OrderVersion(quantity, price / HedgeExchange.PRICE_UNIT, effect == Effect.OPEN);
     }
 
     /** No order of the epoch can trade on that engine any more, not even one that is still in transit. */

@@ -9,27 +9,33 @@ import java.util.stream.LongStream;
 
 /** An account's positions and orders, as the engines have committed them. */
 final class ModelAccount {
+    record OrderVersion(long quantity, long price, boolean isOpening) {}
+
     static final class ModelOrder {
         final int contract;
         final int epoch;
-        final boolean isOpening;
-
-        /** The side of the position that a fill changes. */
-        final boolean isLong;
-
-        final Queue<Integer> unconfirmedQuantities = new ArrayDeque<>();
-        long quantity;
+        final boolean isBuy;
+        final Queue<OrderVersion> unconfirmedVersions = new ArrayDeque<>();
+        OrderVersion version;
         long filledQuantity;
 
         /** Whether the gateway had to know today's marks, rates and expiries when it accepted the order. */
         boolean isCurrent;
 
-        ModelOrder(int contract, int epoch, boolean isOpening, boolean isLong, long quantity) {
+        ModelOrder(int contract, int epoch, boolean isBuy, OrderVersion version) {
             this.contract = contract;
             this.epoch = epoch;
-            this.isOpening = isOpening;
-            this.isLong = isLong;
-            this.quantity = quantity;
+            this.isBuy = isBuy;
+            this.version = version;
+        }
+
+        /** Returns the side of the position that a fill changes. */
+        boolean isLong() {
+            return isBuy == version.isOpening();
+        }
+
+        long getOpenLots() {
+            return Math.max(0, version.quantity() - filledQuantity);
         }
     }
 
@@ -48,7 +54,10 @@ final class ModelAccount {
         return isLong ? longLots : shortLots;
     }
 
-    /** Returns the highest requirement if, on each side of each contract, all current closes, all current opening orders or none fill. */
+    /**
+     * Returns the highest requirement, plus the closes' losses beyond their tolerance, if on each side of each contract all current
+     * closes, all current opening orders or none fill.
+     */
     long computeWorstRequirement(MarginModel model) {
         return findWorstRequirement(model, longLots.clone(), shortLots.clone(), 0);
     }
@@ -61,42 +70,40 @@ final class ModelAccount {
         int contract = sideIndex / 2;
         boolean isLong = sideIndex % 2 == 0;
         long heldLots = getLots(isLong)[contract];
-        long[] candidates = LongStream.of(
-                        heldLots,
-                        Math.max(0, heldLots - sumOpenLots(contract, isLong, /* isOpening= */ false)),
-                        heldLots + sumOpenLots(contract, isLong, /* isOpening= */ true))
-                .distinct()
-                .toArray();
-        long worstRequirement = 0;
-        for (long lots : candidates) {
-            (isLong ? trialLongLots : trialShortLots)[contract] = lots;
-            worstRequirement = Math.max(
-                    worstRequirement, findWorstRequirement(model, trialLongLots, trialShortLots, sideIndex + 1));
-        }
-        return worstRequirement;
-    }
-
-    private long sumOpenLots(int contract, boolean isLong, boolean isOpening) {
-        long lots = 0;
+        long closingLots = 0;
+        long openingLots = 0;
+        long closingLoss = 0;
         for (ModelOrder order : orders) {
-            if (order.isCurrent
-                    && order.contract == contract
-                    && order.isLong == isLong
-                    && order.isOpening == isOpening) {
-                lots += order.quantity - order.filledQuantity;
+            if (!order.isCurrent || order.contract != contract || order.isLong() != isLong) {
+                continue;
+            }
+            if (order.version.isOpening()) {
+                openingLots += order.getOpenLots();
+            } else {
+                long lotLoss = model.computeLotLoss(contract, order.isBuy, order.version.price());
+                closingLots += order.getOpenLots();
+                closingLoss += order.getOpenLots() * Math.max(0, lotLoss - model.computeToleratedLotLoss(contract));
             }
         }
-        return lots;
+        long worstRequirement = 0;
+        for (long lots : LongStream.of(heldLots, Math.max(0, heldLots - closingLots), heldLots + openingLots)
+                .distinct()
+                .toArray()) {
+            (isLong ? trialLongLots : trialShortLots)[contract] = lots;
+            long requirement = findWorstRequirement(model, trialLongLots, trialShortLots, sideIndex + 1);
+            worstRequirement = Math.max(worstRequirement, requirement + (lots < heldLots ? closingLoss : 0));
+        }
+        return worstRequirement;
     }
 
     @Override
     public String toString() {
         List<String> currentOrders = orders.stream()
-                .filter(order -> order.isCurrent)
-                .map(order -> (order.isOpening ? "open " : "close ")
-                        + (order.quantity - order.filledQuantity)
-                        + (order.isLong ? " long C" : " short C")
-                        + order.contract)
+                .filter(order -> order.isCurrent && order.getOpenLots() > 0)
+                .map(order -> (order.version.isOpening() ? "open " : "close ")
+                        + order.getOpenLots()
+                        + (order.isLong() ? " long C" : " short C")
+                        + order.contract + " at " + order.version.price())
                 .toList();
         return "long " + Arrays.toString(longLots) + ", short " + Arrays.toString(shortLots) + ", " + currentOrders;
     }

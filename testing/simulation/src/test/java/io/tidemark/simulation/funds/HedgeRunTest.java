@@ -3,27 +3,28 @@ package io.tidemark.simulation.funds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Seeds that reach rare cases. A change of the messages or of the workload can make a seed reach another. */
+/** Any change of a message changes what a seed reaches, so each bug that a seed has found has a scripted test instead. */
 class HedgeRunTest {
-    /** B621: the close needs no reserve by itself, but undoes a spread that the account's other orders can form. */
     @Test
-    void closeWithinTheSlackOfAReserveIsFunded() {
-        assertThat(runSeed(20_270_565)).isPositive();
-    }
+    void runsPassAndReachTheLimitOfTheFunds() {
+        long firstSeed = Long.getLong("firstSeed", 0);
 
-    @Test
-    void auditPermitsAStepThatAnEarlierReservePartlyFunds() {
-        assertThat(runSeed(7_000_677)).isPositive();
-    }
+        long tightCheckCount = LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 12))
+                .parallel()
+                .map(HedgeRunTest::runSeed)
+                .sum();
 
-    @Test
-    void closeReusesNoReserveThatAnUnreportedLossHasUsed() {
-        assertThat(runSeed(7_003_430)).isPositive();
+        assertThat(tightCheckCount).isPositive();
     }
 
     private static long runSeed(long seed) {
-        return new HedgeRun(new SplittableRandom(seed).split(), line -> {}).runFaults();
+        try {
+            return new HedgeRun(new SplittableRandom(seed).split(), line -> {}).runFaults();
+        } catch (AssertionError violation) {
+            throw new AssertionError("seed " + seed, violation);
+        }
     }
 }
