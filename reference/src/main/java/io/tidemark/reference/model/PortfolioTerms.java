@@ -10,12 +10,19 @@ import java.util.stream.Stream;
  * process share one copy.
  */
 public final class PortfolioTerms {
+    /** With more spreads, a bit set for each product would be mostly empty. */
+    private static final int MAX_MASKED_SPREAD_COUNT = 512;
+
     // By contract.
     public final int[] products;
     public final int[] weights;
 
     // By product.
     public final long[] calendarCharges;
+    public final int[][] contractsByProduct;
+
+    /** The indexes of all spreads of the product, in priority order. */
+    public final int[][] spreadsByProduct;
 
     /** The indexes of the spreads whose first leg is the product. */
     final int[][] firstLegSpreads;
@@ -27,6 +34,9 @@ public final class PortfolioTerms {
     public final Spread[] spreads;
     final int[] secondLegs;
 
+    /** By group of 64 spreads and by product: the set of those whose first leg it is, and then that of the second leg. */
+    private final long[][] legMasks;
+
     public PortfolioTerms(List<Product> productList, List<Contract> contracts, List<Spread> spreadList) {
         products = contracts.stream().mapToInt(Contract::product).toArray();
         weights = contracts.stream().mapToInt(Contract::weight).toArray();
@@ -36,14 +46,29 @@ public final class PortfolioTerms {
         secondLegs = spreadList.stream().mapToInt(Spread::productB).toArray();
         List<List<Integer>> spreadIndexes = createLists(productList.size());
         List<List<Integer>> links = createLists(productList.size());
+        List<List<Integer>> legSpreads = createLists(productList.size());
         for (int index = 0; index < spreads.length; index++) {
             Spread spread = spreads[index];
             spreadIndexes.get(spread.productA()).add(index);
             links.get(spread.productA()).add(spread.productB());
             links.get(spread.productB()).add(spread.productA());
+            legSpreads.get(spread.productA()).add(index);
+            legSpreads.get(spread.productB()).add(index);
         }
+        spreadsByProduct = toArrays(legSpreads);
+        List<List<Integer>> contractIndexes = createLists(productList.size());
+        for (int contract = 0; contract < products.length; contract++) {
+            contractIndexes.get(products[contract]).add(contract);
+        }
+        contractsByProduct = toArrays(contractIndexes);
         firstLegSpreads = toArrays(spreadIndexes);
         linkedProducts = toArrays(links);
+        int maskedCount = spreads.length <= MAX_MASKED_SPREAD_COUNT ? spreads.length : 0;
+        legMasks = new long[(maskedCount + Long.SIZE - 1) / Long.SIZE][2 * productList.size()];
+        for (int index = 0; index < maskedCount; index++) {
+            legMasks[index / Long.SIZE][2 * spreads[index].productA()] |= 1L << index;
+            legMasks[index / Long.SIZE][2 * spreads[index].productB() + 1] |= 1L << index;
+        }
     }
 
     /**
@@ -51,6 +76,9 @@ public final class PortfolioTerms {
      * their number. {@code indexesByProduct} is negative for every other product.
      */
     public int findSpreads(int[] heldProducts, int productCount, int[] indexesByProduct, int[] result) {
+        if (spreads.length <= MAX_MASKED_SPREAD_COUNT) {
+            return findMaskedSpreads(heldProducts, productCount, result);
+        }
         int count = 0;
         for (int index = 0; index < productCount; index++) {
             for (int spread : firstLegSpreads[heldProducts[index]]) {
@@ -61,6 +89,24 @@ public final class PortfolioTerms {
         }
         if (count > 1) {
             Arrays.sort(result, 0, count);
+        }
+        return count;
+    }
+
+    /** Needs no sort, and no branch for each product. */
+    private int findMaskedSpreads(int[] heldProducts, int productCount, int[] result) {
+        int count = 0;
+        for (int group = 0; group < legMasks.length; group++) {
+            long[] masks = legMasks[group];
+            long withFirstLeg = 0;
+            long withSecondLeg = 0;
+            for (int index = 0; index < productCount; index++) {
+                withFirstLeg |= masks[2 * heldProducts[index]];
+                withSecondLeg |= masks[2 * heldProducts[index] + 1];
+            }
+            for (long bits = withFirstLeg & withSecondLeg; bits != 0; bits &= bits - 1) {
+                result[count++] = group * Long.SIZE + Long.numberOfTrailingZeros(bits);
+            }
         }
         return count;
     }
