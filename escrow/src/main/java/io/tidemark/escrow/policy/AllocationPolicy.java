@@ -34,14 +34,14 @@ public record AllocationPolicy(long parkTimeoutNs, int stepSize, LimitPolicy lim
         return allowance - allowance / 3;
     }
 
-    /** Returns the idle amount below which a holder asks for a refill: from half of the level, to three quarters if it is busy. */
+    /** Returns the idle amount below which a holder asks for a refill: from half of the level, to two thirds if it is busy. */
     public static long getLowWaterMark(long allowance, long steadyDemand) {
-        return Math.max(allowance / 3, Math.min(allowance / 2, toAllowance(steadyDemand)));
+        return Math.max(allowance / 3, Math.min(allowance / 9 * 4, toAllowance(steadyDemand)));
     }
 
-    /** Returns whether {@code steadyDemand} differs from {@code reportedDemand} by a third, and by a quarter of the level. */
+    /** Returns whether {@code steadyDemand} differs from {@code reportedDemand} by half, and by half of the level. */
     public static boolean isReportDue(long steadyDemand, long reportedDemand, long allowance) {
         return Math.abs(steadyDemand - reportedDemand)
-                > Math.max(Math.min(steadyDemand, reportedDemand) / 3, toLevel(allowance) / 4);
+                > Math.max(Math.min(steadyDemand, reportedDemand), toLevel(allowance)) / 2;
     }
 }

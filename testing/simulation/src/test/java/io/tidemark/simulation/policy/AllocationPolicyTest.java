@@ -84,14 +84,10 @@ class AllocationPolicyTest {
 
         assertThat(trial.countFalseRejects().getTotal().falseRejectCount()).isZero();
         assertThat(events).noneMatch(event -> event.reason() == Reason.INSUFFICIENT_POSITION);
-        assertThat(trial.getCounts().getRequestsPerThousandOrders())
-                .isLessThan(scenario == Scenario.ORDINARY ? 12 : 10);
+        assertThat(trial.getCounts().getRequestsPerThousandOrders()).isLessThan(10);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "B540, B571: marks that follow each trade add 5% to the requests, and linear reserves 10%",
-            withExceptions = AssertionError.class)
     void hedgedMarketMakersCauseUnderOneRequestInAHundredOrders() {
         for (int seed = 1; seed <= 12; seed++) {
             PolicyTrial trial = runTrial(
