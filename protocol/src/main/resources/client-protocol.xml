@@ -9,7 +9,7 @@
   <sbe:message name="RequestBatch" id="1">
     <field name="clientId" id="1" type="int64" description="Random and positive, one per client and group; also the id of the first request"/>
     <field name="firstRequestId" id="2" type="int64"/>
-    <field name="member" id="3" type="int32" description="Overwritten by the node: the first member of the connection, or -1"/>
+    <field name="member" id="3" type="int32" description="Overwritten by the node: the id of the connection's first user, whose low 16 bits are its member, or -1"/>
   </sbe:message>
 
   <!-- A request to a gateway. -->
@@ -93,7 +93,7 @@
   <!-- The first frame of a client, to any node. Answered by LogonAccepted and NodeStatus, or by ProtocolError. -->
   <sbe:message name="Logon" id="10">
     <field name="protocolVersion" id="1" type="int32"/>
-    <group name="tokens" id="2" dimensionType="GroupSize" description="Of members, or one of another role">
+    <group name="tokens" id="2" dimensionType="GroupSize" description="Members' own tokens, or one of another role">
       <data name="token" id="3" type="Text"/>
     </group>
   </sbe:message>
@@ -199,7 +199,7 @@
     <field name="omitAccounts" id="1" type="Flag" description="For a client that handles no orders or events"/>
   </sbe:message>
 
-  <!-- A member's connection is told its own members and accounts only. -->
+  <!-- A member's user is told only its own member and accounts. -->
   <sbe:message name="Directory" id="20">
     <field name="gatewayCount" id="1" type="int32"/>
     <field name="engineCount" id="2" type="int32"/>
@@ -287,20 +287,20 @@
   <!-- In a gateway's log only: a session with cancel on disconnect has opened. -->
   <sbe:message name="ClientConnected" id="61">
     <field name="clientId" id="1" type="int64"/>
-    <field name="member" id="2" type="int32"/>
+    <field name="member" id="2" type="int32" description="A user id, as in RequestBatch"/>
   </sbe:message>
 
   <!-- In a gateway's log only: a trading session has ended, or one without cancel on disconnect replaces it. -->
   <sbe:message name="ClientDisconnected" id="62">
     <field name="clientId" id="1" type="int64"/>
-    <field name="member" id="2" type="int32"/>
+    <field name="member" id="2" type="int32" description="A user id, as in RequestBatch"/>
     <field name="hasSession" id="3" type="Flag" sinceVersion="4"/>
   </sbe:message>
 
   <!-- In a gateway's log only: a FIX message of an authenticated connection. -->
   <sbe:message name="FixInput" id="63">
     <field name="connectionId" id="1" type="int64" description="Random and positive"/>
-    <field name="member" id="2" type="int32"/>
+    <field name="member" id="2" type="int32" description="A user id, as in RequestBatch"/>
     <field name="isLogon" id="3" type="Flag" description="The first message of the connection"/>
     <data name="fields" id="4" type="Bytes" description="The message up to CheckSum, or its start if it is unusable, with passwords overwritten"/>
   </sbe:message>

@@ -381,9 +381,22 @@
     <field name="fixFillPercent" id="3" type="int32" sinceVersion="4" description="Of a gateway's limit on older FIX fills"/>
   </sbe:message>
 
-  <sbe:message name="TokenStatus" id="250" sinceVersion="3" description="A command from a credentials file. Followers send it to their leader, and groups pass revocations on">
-    <field name="revoked" id="1" type="Flag"/>
-    <data name="tokenHash" id="2" type="Text" description="Empty behind the last token of the file"/>
+  <sbe:message name="TokenStatus" id="250" sinceVersion="3" description="Revokes a token, whoever has it">
+    <field name="revoked" id="1" type="Flag" description="Always TRUE in a channel"/>
+    <data name="tokenHash" id="2" type="Text"/>
+  </sbe:message>
+
+  <sbe:message name="UserUpdate" id="640" sinceVersion="5" description="Adds or replaces a user">
+    <field name="isNew" id="1" type="Flag"/>
+    <data name="user" id="2" type="Bytes" description="A User in its binary form"/>
+  </sbe:message>
+
+  <sbe:message name="UserRemoval" id="641" sinceVersion="5">
+    <field name="userId" id="1" type="int32"/>
+  </sbe:message>
+
+  <sbe:message name="UsersImported" id="642" sinceVersion="5" description="Follows the users of a credentials file">
+    <field name="fileRevision" id="1" type="int32"/>
   </sbe:message>
 
   <sbe:message name="ProfitFraction" id="251" sinceVersion="3" description="From a shard to shard 0, before it acknowledges a CloseDay">
@@ -400,6 +413,7 @@
     <field name="party" id="1" type="int32" description="The index of the member, group or account"/>
     <field name="partyType" id="2" type="PartyType"/>
     <field name="engaged" id="3" type="Flag"/>
+    <field name="ofMember" id="4" type="Flag" sinceVersion="5" description="TRUE for the member's own switch, which is independent of the exchange's"/>
   </sbe:message>
 
   <!-- Ends the trading day. The next day's prices precede it. -->

@@ -51,7 +51,7 @@
     <validValue name="TRUE">1</validValue>
   </enum>
   <enum name="UserRole" encodingType="uint8">
-    <validValue name="MEMBER" description="Trades and reads its own accounts and funds">0</validValue>
+    <validValue name="MEMBER" description="A member or one of its users">0</validValue>
     <validValue name="READ_ONLY" description="Reads everything">1</validValue>
     <validValue name="OPERATOR" description="Reads everything, moves funds and sends commands">2</validValue>
   </enum>

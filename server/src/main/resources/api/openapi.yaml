@@ -10,7 +10,11 @@ servers:
 security:
   - token: []
 tags:
-  - { name: member, description: Any token. A member reads only its own data. }
+  - name: member
+    description: >-
+      Any token. A member's user reaches only its own member and accounts. With a list of accounts it cannot read the member's
+      credit, statements or transfers. A viewer or a read-only user changes nothing.
+  - { name: risk, description: 'A risk user, for its own member; an operator; for a query of records also a read-only user.' }
   - { name: read_only, description: A read-only user or an operator. }
   - { name: operator, description: An operator. The change is recorded with its name. }
 paths:
@@ -328,9 +332,166 @@ paths:
     put:
       operationId: setMemberToken
       summary: Replace a member's token
-      tags: [operator]
+      tags: [risk]
       parameters:
         - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewToken' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/users:
+    get:
+      operationId: listMemberUsers
+      summary: A member's users
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/UserPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: addMemberUser
+      summary: Add a member's user
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewUser' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/users/{user}:
+    put:
+      operationId: changeMemberUser
+      summary: Change the rights of a member's user, other than the caller
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/user'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/UserRights' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+    delete:
+      operationId: removeMemberUser
+      summary: Remove a member's user, other than the caller
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/user'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/users/{user}/token:
+    put:
+      operationId: setMemberUserToken
+      summary: Replace the token of a member's user
+      description: Replacing the caller's own token fails the request. Repeat it with the new token and the same key.
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/user'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewToken' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /users:
+    get:
+      operationId: listAllUsers
+      summary: All users
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/UserPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: addExchangeUser
+      summary: Add an operator or a read-only user
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/NewUser' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /users/{user}:
+    put:
+      operationId: changeExchangeUser
+      summary: Change the rights of an operator or a read-only user, other than the caller
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/user'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/UserRights' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+    delete:
+      operationId: removeExchangeUser
+      summary: Remove an operator or a read-only user, other than the caller
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/user'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /users/{user}/token:
+    put:
+      operationId: setExchangeUserToken
+      summary: Replace the token of an operator or a read-only user
+      description: Replacing the caller's own token fails the request. Repeat it with the new token and the same key.
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/user'
         - $ref: '#/components/parameters/idempotencyKey'
         - $ref: '#/components/parameters/ledgerTime'
         - $ref: '#/components/parameters/decisionOrder'
@@ -687,7 +848,7 @@ paths:
     get:
       operationId: listKillSwitches
       summary: The engaged kill switches
-      tags: [read_only]
+      tags: [risk]
       responses:
         '200':
           description: Success
@@ -702,7 +863,7 @@ paths:
     get:
       operationId: getLedgerTime
       summary: The nanoseconds on the ledger's clock, for the header Tidemark-Ledger-Time
-      tags: [operator]
+      tags: [risk]
       responses:
         '200':
           description: Success
@@ -714,7 +875,7 @@ paths:
     put:
       operationId: setKillSwitch
       summary: Block new orders and cancel the live ones, or release the block
-      tags: [operator]
+      tags: [risk]
       parameters:
         - $ref: '#/components/parameters/scope'
         - $ref: '#/components/parameters/id'
@@ -776,7 +937,7 @@ paths:
     get:
       operationId: listChanges
       summary: Commands and transfers, newest first
-      tags: [read_only]
+      tags: [risk]
       parameters:
         - $ref: '#/components/parameters/partial'
         - $ref: '#/components/parameters/cursor'
@@ -791,7 +952,7 @@ paths:
     get:
       operationId: getChange
       summary: The command with an idempotency key
-      tags: [read_only]
+      tags: [risk]
       parameters:
         - $ref: '#/components/parameters/key'
       responses:
@@ -841,6 +1002,7 @@ components:
   parameters:
     pathAccount: { name: account, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
     member: { name: member, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
+    user: { name: user, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
     contract: { name: contract, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
     product: { name: product, in: path, required: true, schema: { $ref: '#/components/schemas/Name' } }
     scope: { name: scope, in: path, required: true, schema: { type: string, enum: [member, group, account] } }
@@ -915,10 +1077,40 @@ components:
     User:
       type: object
       additionalProperties: false
-      required: [name, role]
+      required: [name, role, member, accounts, has_token]
       properties:
         name: { type: string }
-        role: { type: string, enum: [member, read_only, operator] }
+        role: { type: string, enum: [member, trader, risk, viewer, read_only, operator] }
+        member: { type: [string, 'null'] }
+        accounts: { type: [array, 'null'], items: { $ref: '#/components/schemas/Name' }, description: Null for all accounts }
+        has_token: { type: boolean, description: False if a restore has brought back a user whose token was revoked }
+    UserPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/User' } }
+        next_cursor: { type: [string, 'null'] }
+    UserRole: { type: string, enum: [trader, risk, viewer, read_only, operator], description: The first three are for a member's user }
+    UserAccounts: { type: [array, 'null'], minItems: 1, maxItems: 10000, items: { $ref: '#/components/schemas/Name' } }
+    NewUser:
+      description: Without `accounts`, the user has all accounts of its member, later ones too. Only a trader or a viewer may have a list.
+      type: object
+      additionalProperties: false
+      required: [name, role, token_hash]
+      properties:
+        name: { $ref: '#/components/schemas/Name' }
+        role: { $ref: '#/components/schemas/UserRole' }
+        accounts: { $ref: '#/components/schemas/UserAccounts' }
+        token_hash: { $ref: '#/components/schemas/TokenHash' }
+    UserRights:
+      description: What is omitted stays. `accounts` replaces the list, and `all_accounts` removes it.
+      type: object
+      additionalProperties: false
+      properties:
+        role: { $ref: '#/components/schemas/UserRole' }
+        accounts: { $ref: '#/components/schemas/UserAccounts' }
+        all_accounts: { type: boolean, default: false }
     Product:
       type: object
       additionalProperties: false
@@ -1076,6 +1268,7 @@ components:
       properties:
         scope: { type: string, enum: [member, group, account] }
         id: { $ref: '#/components/schemas/Name' }
+        owner: { type: string, description: The member whose own switch this is. Absent for the exchange's }
     Change:
       type: object
       additionalProperties: false
@@ -1358,6 +1551,7 @@ components:
       required: [engaged]
       properties:
         engaged: { type: boolean }
+        owner: { type: string, description: "The member whose own switch is set. Default: the caller's member, or for an operator the exchange's switch" }
     Settlement:
       description: "`trading_day` must be the current day. A contract without prices and without open positions settles at its mark."
       type: object

@@ -2,10 +2,11 @@
 
 const TOKEN_KEY = 'tidemark-token';
 const QUERY_TIMEOUT_MS = 15_000;
-const NODES_PATH = 'overview/nodes';
+/** The node responds to these by itself. The console polls one of them. */
+const LOCAL_PATHS = ['overview/nodes', 'user'];
 /**
  * A browser opens six HTTP/1.1 connections to one origin, and queues further requests. Queries of a group that is down hold
- * theirs for seconds, so one connection is kept for the list of nodes, and one for a change.
+ * theirs for seconds, so one connection is kept for a local query, and one for a change.
  */
 const MAX_QUERY_COUNT = 4;
 
@@ -38,7 +39,7 @@ export async function getJson(path, controller = new AbortController()) {
   const timer = setTimeout(() => controller.abort(), QUERY_TIMEOUT_MS);
   const sendQuery = () => sendRequest(path, { signal: controller.signal });
   try {
-    return await (path === NODES_PATH ? sendQuery() : runLimitedQuery(sendQuery));
+    return await (LOCAL_PATHS.includes(path) ? sendQuery() : runLimitedQuery(sendQuery));
   } finally {
     clearTimeout(timer);
   }
@@ -78,8 +79,7 @@ async function sendRequest(path, options, extraHeaders = {}) {
   } catch (cause) {
     throw new Error(`no response from ${location.host}`, { cause });
   }
-  // The list of nodes is polled every second, and this node alone checks its token.
-  if (response.status === 401 && path === NODES_PATH) apiEvents.dispatchEvent(new Event('unauthorized'));
+  if (response.status === 401 && LOCAL_PATHS.includes(path)) apiEvents.dispatchEvent(new Event('unauthorized'));
   if (!response.ok) throw new ApiError(body.error, response.status);
   ledgerTime = response.headers.get(LEDGER_TIME_HEADER) ?? ledgerTime;
   return body;

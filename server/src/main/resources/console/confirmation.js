@@ -18,13 +18,16 @@ let shownRequest;
 /** The blocks that failed while the dialog did not show them. Each is shown in turn when the dialog closes. */
 let failedRequests = [];
 /** The latest confirmation of each kill switch. It supersedes the earlier ones, whose outcomes no longer matter. */
-const latestAttemptsByPath = new Map();
+const latestAttemptsBySwitch = new Map();
 /** The releases that failed while the dialog did not show them. A release never opens the dialog by itself. */
-const failedReleasesByPath = new Map();
+const failedReleasesBySwitch = new Map();
 
 const getPath = ({ scope, id }) => `kill-switches/${scope}/${encodeURIComponent(id)}`;
 
-const describeRequest = ({ scope, id, engaged }) => `${engaged ? 'Block' : 'Release'} ${scope} ${id}`;
+/** A party has two independent switches: the exchange's, and that of its member, which is then the `owner`. */
+const getSwitchKey = (request) => `${getPath(request)} ${request.owner ?? ''}`;
+
+const describeRequest = ({ scope, id, owner, engaged }) => `${engaged ? 'Block' : 'Release'} ${scope} ${id}${owner ? " (the member's own switch)" : ''}`;
 
 const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
 
@@ -39,13 +42,13 @@ export function startConfirmationDialog(onResult) {
   findElement('#confirm').addEventListener('click', () => submitKillSwitch(shownRequest).then(onResult));
   findElement('dialog').addEventListener('close', reportFailures);
   findElement('#release-failures button').addEventListener('click', () => {
-    failedReleasesByPath.clear();
+    failedReleasesBySwitch.clear();
     reportFailures();
   });
 }
 
-export function showConfirmation({ scope, id, engaged }) {
-  showRequest({ scope, id, engaged, key: generateKey(), problem: '' });
+export function showConfirmation({ scope, id, owner, engaged }) {
+  showRequest({ scope, id, owner, engaged, key: generateKey(), problem: '' });
 }
 
 function showRequest(request) {
@@ -53,7 +56,7 @@ function showRequest(request) {
   setText('#confirmation-title', `${describeRequest(request)}?`);
   setText('#confirmation-text', engaged
     ? 'All of its live orders will be cancelled, and its new orders rejected until the kill switch is released.'
-    : 'Its new orders will be accepted again. Cancelled orders are not restored.');
+    : 'Its new orders will be accepted again, unless another kill switch blocks it. Cancelled orders are not restored.');
   setText('#confirmation-progress', '');
   setText('#confirmation-error', request.problem, 'critical');
   setText('#confirm', engaged ? 'Block and cancel orders' : 'Release', engaged ? 'danger' : 'primary');
@@ -65,27 +68,27 @@ function showRequest(request) {
 function reportFailures() {
   if (!findElement('dialog').open && failedRequests.length > 0) showRequest(failedRequests.shift());
   setText('#confirmation-failures', describeFailures(failedRequests), 'critical');
-  setText('#release-failures span', describeFailures([...failedReleasesByPath.values()]), 'critical');
-  findElement('#release-failures').hidden = failedReleasesByPath.size === 0;
+  setText('#release-failures span', describeFailures([...failedReleasesBySwitch.values()]), 'critical');
+  findElement('#release-failures').hidden = failedReleasesBySwitch.size === 0;
 }
 
 /** Returns the abort controller of a new attempt. Aborting the previous one makes a node drop it, and frees its connection. */
-function startAttempt(path) {
-  latestAttemptsByPath.get(path)?.abort();
-  latestAttemptsByPath.set(path, new AbortController());
-  failedRequests = failedRequests.filter((request) => getPath(request) !== path);
-  failedReleasesByPath.delete(path);
+function startAttempt(switchKey) {
+  latestAttemptsBySwitch.get(switchKey)?.abort();
+  latestAttemptsBySwitch.set(switchKey, new AbortController());
+  failedRequests = failedRequests.filter((request) => getSwitchKey(request) !== switchKey);
+  failedReleasesBySwitch.delete(switchKey);
   reportFailures();
-  return latestAttemptsByPath.get(path);
+  return latestAttemptsBySwitch.get(switchKey);
 }
 
 async function submitKillSwitch(request) {
-  const { engaged, key } = request;
-  const path = getPath(request);
+  const { engaged, owner, key } = request;
+  const switchKey = getSwitchKey(request);
   // With these, the ledger rejects the request if it arrives after a later decision on the same kill switch.
   request.decisionTime ??= getLedgerTime();
   request.decisionOrder ??= `${SENDER}:${++decisionCount}`;
-  const controller = startAttempt(path);
+  const controller = startAttempt(switchKey);
   const startTimeMs = performance.now();
   const updateProgress = () => {
     const elapsedMs = performance.now() - startTimeMs;
@@ -98,31 +101,32 @@ async function submitKillSwitch(request) {
   setText('#confirmation-error', '');
   updateProgress();
   const timer = setInterval(updateProgress, PROGRESS_INTERVAL_MS);
-  const problem = await putJson(path, { engaged }, request, controller.signal)
+  const problem = await putJson(getPath(request), { engaged, owner }, request, controller.signal)
     .then((change) => describeOutcome(request, change))
     .catch((error) => describeFailure(request, error));
   clearInterval(timer);
-  if (controller !== latestAttemptsByPath.get(path)) return;
+  if (controller !== latestAttemptsBySwitch.get(switchKey)) return;
   if (request === shownRequest && findElement('dialog').open) {
     findElement('#confirm').disabled = !problem;
-    setText('#confirmation-progress', problem ? '' : request.repetitionText ?? '');
+    setText('#confirmation-progress', problem ? '' : request.outcomeText ?? '');
     setText('#confirmation-error', problem, 'critical');
-    if (!problem && !request.repetitionText) findElement('dialog').close();
+    if (!problem && !request.outcomeText) findElement('dialog').close();
   } else if (problem) {
     if (engaged) failedRequests.push({ ...request, problem });
-    else failedReleasesByPath.set(path, { ...request, problem });
+    else failedReleasesBySwitch.set(switchKey, { ...request, problem });
     reportFailures();
   }
 }
 
 /** Returns the problem, or ''. A repeated key gets its first result, even if somebody has reversed the change since. */
 function describeOutcome(request, { status, detail, repetition }) {
-  request.repetitionText = repetition
+  request.outcomeText = repetition
     && `This was a repetition, which changed nothing. The first request applied at ${formatTime(repetition.first_time_us)} UTC`;
   if (repetition?.superseded) {
     renewRequest(request);
-    return `${request.repetitionText}, but has been reversed since: the ${request.scope} is ${request.engaged ? 'not blocked' : 'blocked'}`;
+    return `${request.outcomeText}, but has been reversed since: the ${request.scope} is ${request.engaged ? 'not blocked' : 'blocked'}`;
   }
+  if (status === 'completed' && !request.engaged && detail.startsWith('still blocked')) request.outcomeText ||= `Released, but ${detail}`;
   return status === 'completed' ? '' : `Committed, but still ${detail}`;
 }
 

@@ -22,10 +22,18 @@ const CHANGE_COLUMNS = [
 const KILL_SWITCH_COLUMNS = [
   ['Blocked', 'name', (party) => createElement('span', 'critical', party.id)],
   ['Scope', '', (party) => party.scope],
+  ['By', '', (party) => (party.owner ? 'member' : 'exchange')],
   ['', 'number', createReleaseButton],
 ];
 
-export function startControlPanels() {
+/** The owner of the switches that the user engages: its member, or undefined for the exchange. */
+let ownOwner;
+/** The members whose switch of that owner is engaged. */
+let releasableMembers = new Set();
+
+export function startControlPanels(member) {
+  ownOwner = member;
+  if (member) findElement('#kill-switches option[value=group]').remove();
   const refreshKillSwitches = startPolling('kill-switches', (call) => getJson('kill-switches', call), renderKillSwitches);
   const refreshChanges = startPolling('changes', (call) => getJson(`changes?limit=${CHANGE_COUNT}&partial=true`, call), renderChanges);
   startConfirmationDialog(() => {
@@ -34,7 +42,7 @@ export function startControlPanels() {
   });
   for (const [selector, engaged] of [['#member-kill-switch', true], ['#member-release', false]]) {
     findElement(selector).addEventListener('click', () =>
-      showConfirmation({ scope: 'member', id: selectedMember.value, engaged }));
+      showConfirmation({ scope: 'member', id: selectedMember.value, owner: ownOwner, engaged }));
   }
   selectedMember.addListener(renderMemberControls);
   blockedMembers.addListener(renderMemberControls);
@@ -42,7 +50,7 @@ export function startControlPanels() {
   findElement('#kill-switches form').addEventListener('submit', (event) => {
     event.preventDefault();
     const { scope, party } = event.target.elements;
-    showConfirmation({ scope: scope.value, id: party.value.trim(), engaged: true });
+    showConfirmation({ scope: scope.value, id: party.value.trim(), owner: ownOwner, engaged: true });
     party.value = '';
   });
   findElement('#kill-switches table').addEventListener('click', ({ target }) => {
@@ -54,15 +62,17 @@ export function startControlPanels() {
 function renderMemberControls() {
   const isBlocked = blockedMembers.value.has(selectedMember.value);
   findElement('#member-blocked').hidden = !isBlocked;
-  findElement('#member-release').hidden = !isBlocked;
+  findElement('#member-release').hidden = !releasableMembers.has(selectedMember.value);
   findElement('#member-kill-switch').disabled = selectedMember.value === null;
 }
 
 function renderKillSwitches({ rows }) {
-  blockedMembers.value = new Set(rows.filter(({ scope }) => scope === 'member').map(({ id }) => id));
+  const memberRows = rows.filter(({ scope }) => scope === 'member');
+  releasableMembers = new Set(memberRows.filter(({ owner }) => owner === ownOwner).map(({ id }) => id));
+  blockedMembers.value = new Set(memberRows.map(({ id }) => id));
   renderTable('#kill-switches', KILL_SWITCH_COLUMNS, rows, {
     emptyText: 'No kill switch is engaged',
-    getKey: ({ scope, id }) => `${scope}/${id}`,
+    getKey: ({ scope, id, owner }) => `${scope}/${id}${owner ? '/member' : ''}`,
   });
 }
 
@@ -80,7 +90,8 @@ function renderChanges({ rows }) {
 }
 
 function createReleaseButton(party) {
-  const button = createElement('button', 'operator-only', 'Release');
+  if (ownOwner && !party.owner) return '';
+  const button = createElement('button', 'control', 'Release');
   Object.assign(button.dataset, party);
   return button;
 }

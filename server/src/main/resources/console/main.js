@@ -4,18 +4,19 @@ import { startControlPanels } from './controls.js';
 import { startCreditPanel } from './credit.js';
 import { findElement, setText } from './dom.js';
 import { startLimitPanel } from './limits.js';
+import { startMemberDeskPanels } from './member-desk.js';
 import { startMemberPanel } from './members.js';
 import { startNodePanel } from './nodes.js';
 import { abbreviateList } from './numbers.js';
 import { startPolling } from './polling.js';
-import { settingsVersion } from './state.js';
+import { lockSelectedMember, settingsVersion } from './state.js';
 
 const TRADING_DAY_INTERVAL_MS = 15_000;
 
 async function signIn() {
   try {
     const user = await getJson('user');
-    if (user.role === 'member') throw new Error('the console requires the role operator or read_only');
+    if (!['operator', 'read_only', 'risk'].includes(user.role)) throw new Error('the console requires the role operator, read_only or risk');
     showConsole(user);
   } catch (error) {
     clearToken();
@@ -31,13 +32,20 @@ function showConsole(user) {
   findElement('main').hidden = false;
   findElement('#sign-out').hidden = false;
   document.body.classList.add(user.role);
-  setText('#user', `${user.name} (${user.role.replace('_', '-')})`);
-  startMemberPanel();
+  setText('#user', `${user.name} (${user.role.replace('_', '-')}${user.member ? ` of ${user.member}` : ''})`);
+  if (user.member) {
+    lockSelectedMember(user.member);
+    startMemberDeskPanels(user);
+  } else {
+    startMemberPanel();
+  }
   startCreditPanel();
-  startLimitPanel();
-  startActivityPanels();
-  startNodePanel();
-  startControlPanels();
+  if (!user.member) {
+    startLimitPanel();
+    startActivityPanels();
+    startNodePanel();
+  }
+  startControlPanels(user.member ?? undefined);
   startPolling('exchange', (call) => getJson('exchange', call), renderExchange, { intervalMs: TRADING_DAY_INTERVAL_MS, version: settingsVersion });
 }
 

@@ -29,7 +29,14 @@ const readMemberFromUrl = () => new URLSearchParams(location.hash.slice(1)).get(
 export const selectedMember = new ObservableValue(readMemberFromUrl());
 selectedMember.addListener(() =>
   history.replaceState(null, '', `#${new URLSearchParams({ member: selectedMember.value ?? '' })}`));
-window.addEventListener('hashchange', () => { selectedMember.value = readMemberFromUrl(); });
+const followUrl = () => { selectedMember.value = readMemberFromUrl(); };
+window.addEventListener('hashchange', followUrl);
+
+/** For a user who has one member. */
+export function lockSelectedMember(member) {
+  window.removeEventListener('hashchange', followUrl);
+  selectedMember.value = member;
+}
 
 export const clusterNodes = new ObservableValue([]);
 export const recentChanges = new ObservableValue([]);

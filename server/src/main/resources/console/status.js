@@ -86,7 +86,7 @@ function renderStatus() {
     setText('#connection', `Not ready: ${notReadyGroups.join(', ')}.`, 'warning');
   } else if (firstError) {
     setText('#connection', `Dimmed panels are stale: ${firstError.message}`, 'critical');
-  } else if (clusterNodes.value.length > 0) {
+  } else if (readingsBySource.has('nodes')) {
     setText('#connection', '● Live', 'good');
   }
 }

@@ -52,10 +52,7 @@ final class DirectoryCache {
 
     /** Takes over the addresses of {@code reloaded}, and whatever it adds. */
     synchronized void addDirectory(Directory reloaded) {
-        Directory larger = reloaded.hasMoreNamesThan(directory) ? reloaded : directory;
-        directory = larger.withNewerContracts(directory)
-                .withNewerContracts(reloaded)
-                .withNodes(reloaded.getNodes());
+        directory = directory.withNamesOf(reloaded).withNewerContracts(reloaded).withNodes(reloaded.getNodes());
     }
 
     /** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */

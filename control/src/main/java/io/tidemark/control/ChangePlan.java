@@ -1,8 +1,7 @@
 package io.tidemark.control;
 
-import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.user.UserMessages;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -40,10 +39,9 @@ public record ChangePlan(Kind kind, List<byte[]> messages, List<BitSet> stages) 
         PRICE_BOUND
     }
 
-    /** The token of an added member follows the addition, and replaces none. */
-    public boolean replacesToken() {
-        return messages.size() == 1
-                && Messages.getTemplateId(new UnsafeBuffer(messages.get(0)), 0) == MemberTokenDecoder.TEMPLATE_ID;
+    /** Returns whether the change can take a right from a token. The token of an added member follows the addition, and replaces none. */
+    public boolean mayRevokeAccess() {
+        return messages.size() == 1 && UserMessages.mayRevokeAccess(new UnsafeBuffer(messages.get(0)));
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {

@@ -1,5 +1,8 @@
 package io.tidemark.control;
 
+import static io.tidemark.reference.model.Bounds.formatName;
+
+import io.tidemark.control.user.UserDescriptions;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
@@ -84,7 +87,8 @@ public final class CommandDescriptions {
             return (killSwitch.engaged() ? "Engage" : "Release") + " the kill switch of "
                     + Codes.getCode(killSwitch.scope()) + " " + formatName(killSwitch.id());
         }
-        return describeSettlement((Command.Settle) command, currentDay);
+        String userDescription = UserDescriptions.describeCommand(command);
+        return userDescription != null ? userDescription : describeSettlement((Command.Settle) command, currentDay);
     }
 
     private static String describeSettlement(Command.Settle command, int currentDay) {
@@ -141,9 +145,5 @@ public final class CommandDescriptions {
         return (accounts.size() == 1 ? "Add account " : "Add accounts ")
                 + listed
                 + describeUnlisted(accounts.size() - MAX_LISTED_ACCOUNTS);
-    }
-
-    static String formatName(String name) {
-        return Bounds.isIdentifier(name) ? name : Decimals.quote(name);
     }
 }

@@ -1,19 +1,16 @@
 package io.tidemark.control;
 
+import io.tidemark.control.user.KillSwitchPlanner;
+import io.tidemark.control.user.UserPlanner;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
-import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.CloseExemptionEncoder;
 import io.tidemark.protocol.wire.GainReleaseEncoder;
-import io.tidemark.protocol.wire.KillSwitchEncoder;
-import io.tidemark.protocol.wire.MemberTokenEncoder;
-import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.reference.GroupSpellings;
-import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.model.LimitScope;
 import io.tidemark.reference.settings.ExchangeSettings;
@@ -48,7 +45,14 @@ public final class CommandPlanner {
 
     /** Returns the plan, or throws an {@link InvalidInputException} that names the bad field. */
     public ChangePlan createPlan(Command command) {
-        if (command instanceof Command.SetMark mark) {
+        List<byte[]> userMessages = createUserPlanner().planMessages(command);
+        byte[] killSwitch = new KillSwitchPlanner(settings).planMessage(command);
+        if (userMessages != null) {
+            return new ChangePlan(ChangePlan.Kind.SETTING, userMessages, listOrderedStages());
+        } else if (killSwitch != null) {
+            return new ChangePlan(
+                    ChangePlan.Kind.KILL_SWITCH, List.of(killSwitch), List.of(selectGroups(Role.GATEWAY, Role.ENGINE)));
+        } else if (command instanceof Command.SetMark mark) {
             return markPlanner.planMark(mark, /* isWholeProduct= */ false, settings.getReferenceData());
         } else if (command instanceof Command.SetProductMark mark) {
             return markPlanner.planMark(
@@ -84,16 +88,11 @@ public final class CommandPlanner {
             return new PositionPlanner(layout, settings.getReferenceData())
                     .createPlan(correction, tradingDay.getAsInt(), marks);
         } else if (command instanceof Command.AddMember addition) {
-            byte[] token = encodeToken(settings.getReferenceData().getMemberCount(), addition.tokenHash());
+            byte[] token = createUserPlanner()
+                    .planMemberToken(settings.getReferenceData().getMemberCount(), addition.tokenHash());
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
-        } else if (command instanceof Command.SetMemberToken token) {
-            return planUpdates(
-                    List.of(),
-                    encodeToken(settings.getReferenceData().requireMember(token.member()), token.tokenHash()));
         } else if (command instanceof Command.AddAccounts addition) {
             return planAccounts(addition.accounts());
-        } else if (command instanceof Command.SetKillSwitch killSwitch) {
-            return planKillSwitch(killSwitch);
         } else if (command instanceof Command.SetCloseExemption exemption) {
             return planCloseExemption(exemption);
         } else if (command instanceof Command.ReleaseGains release) {
@@ -146,23 +145,6 @@ public final class CommandPlanner {
         return new ChangePlan(ChangePlan.Kind.GAIN_RELEASE, List.of(message), List.of(owner));
     }
 
-    private ChangePlan planKillSwitch(Command.SetKillSwitch command) {
-        ReferenceData referenceData = settings.getReferenceData();
-        int party = switch (command.scope()) {
-            case MEMBER -> referenceData.requireMember(command.id());
-            case GROUP -> referenceData.requireGroup(command.id());
-            case ACCOUNT -> referenceData.requireAccount(command.id());
-        };
-        byte[] message = Messages.encode(
-                new KillSwitchEncoder(),
-                killSwitch -> killSwitch
-                        .party(party)
-                        .partyType(PartyType.valueOf(command.scope().name()))
-                        .engaged(Messages.toFlag(command.engaged())));
-        return new ChangePlan(
-                ChangePlan.Kind.KILL_SWITCH, List.of(message), List.of(selectGroups(Role.GATEWAY, Role.ENGINE)));
-    }
-
     private ChangePlan planSettlement(Command.Settle command) {
         SettlementPrices prices =
                 new SettlementPrices(command, tradingDay.getAsInt(), settings.getReferenceData(), marks);
@@ -200,19 +182,8 @@ public final class CommandPlanner {
         return groups;
     }
 
-    private byte[] encodeToken(int member, String tokenHash) {
-        if (!tokenHash.matches("[0-9a-f]{64}")) {
-            throw new InvalidInputException("token_hash must have 64 lower-case hexadecimal digits");
-        }
-        if (tokenHash.equals(TokenRegistry.EMPTY_TOKEN_HASH)) {
-            throw new InvalidInputException("token_hash is the hash of an empty token");
-        }
-        TokenRegistry registry = settings.getTokenRegistry();
-        if (registry.isKnown(tokenHash) || !registry.listMembers(tokenHash).isEmpty()) {
-            throw new InvalidInputException("token_hash is in use or revoked; generate a new token");
-        }
-        return Messages.encode(
-                new MemberTokenEncoder(), token -> token.member(member).tokenHash(tokenHash));
+    private UserPlanner createUserPlanner() {
+        return new UserPlanner(settings.getReferenceData(), settings.getUsers());
     }
 
     private static <T> List<List<T>> splitRows(List<T> rows) {

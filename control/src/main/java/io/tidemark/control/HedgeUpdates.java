@@ -45,7 +45,7 @@ final class HedgeUpdates {
 
     static String describeSetting(Command.HedgeCommand command) {
         if (command instanceof Command.SetCalendarCharge charge) {
-            return "calendar charge of " + CommandDescriptions.formatName(charge.product());
+            return "calendar charge of " + Bounds.formatName(charge.product());
         }
         return describeSpread(
                 command instanceof Command.SetSpread change ? change.legs() : ((Command.RemoveSpread) command).legs());
@@ -53,8 +53,8 @@ final class HedgeUpdates {
 
     /** The result does not depend on the order of the legs. */
     private static String describeSpread(Command.SpreadLegs legs) {
-        String legA = legs.ratioA() + " " + CommandDescriptions.formatName(legs.productA());
-        String legB = legs.ratioB() + " " + CommandDescriptions.formatName(legs.productB());
+        String legA = legs.ratioA() + " " + Bounds.formatName(legs.productA());
+        String legB = legs.ratioB() + " " + Bounds.formatName(legs.productB());
         return "spread of "
                 + (legs.productA().compareTo(legs.productB()) < 0 ? legA + " and " + legB : legB + " and " + legA);
     }

@@ -1,5 +1,6 @@
 package io.tidemark.control;
 
+import io.tidemark.control.user.UserDescriptions;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.DecisionOrder;
@@ -157,6 +158,8 @@ public final class RecentDecisions {
     /** The command that applied first may have been decided first too, so only the safer of the two may win. */
     private static boolean isRestriction(Command command) {
         return (command instanceof Command.SetKillSwitch killSwitch && killSwitch.engaged())
+                || (command instanceof Command.SetMemberKillSwitch memberSwitch && memberSwitch.engaged())
+                || command instanceof Command.RemoveUser
                 || (command instanceof Command.SetHalt halt && halt.halted())
                 || (command instanceof Command.SetCloseExemption exemption && !exemption.exempt());
     }
@@ -204,7 +207,7 @@ public final class RecentDecisions {
         } else if (command instanceof Command.SetCloseExemption exemption) {
             return List.of("close exemption of member " + exemption.member());
         }
-        return List.of();
+        return UserDescriptions.listSettings(command);
     }
 
     private static String getProductName(String contract, ReferenceData referenceData) {

@@ -47,6 +47,7 @@ import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
 import io.tidemark.protocol.wire.CancelAllDecoder;
@@ -85,6 +86,9 @@ import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.protocol.wire.UnpricedContractsDecoder;
+import io.tidemark.protocol.wire.UserRemovalDecoder;
+import io.tidemark.protocol.wire.UserUpdateDecoder;
+import io.tidemark.protocol.wire.UsersImportedDecoder;
 import io.tidemark.protocol.wire.WorkingLotsCapDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
@@ -312,8 +316,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case OrderCapacityDecoder.TEMPLATE_ID ->
                 orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)
                         .maxOrderCount());
-            case TokenStatusDecoder.TEMPLATE_ID ->
-                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
             default -> requests.onCommand(buffer, offset, length);
@@ -477,13 +479,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     @Override
-    public @Nullable String findTokenHash(String member) {
-        return settings.findTokenHash(member);
-    }
-
-    @Override
-    public TokenRegistry getTokenRegistry() {
-        return settings.getTokenRegistry();
+    public UserStore getUsers() {
+        return settings.getUsers();
     }
 
     @Override
@@ -521,12 +518,16 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     cancels.cancelBlockedOrders(selection);
                 }
             }
-            case TokenStatusDecoder.TEMPLATE_ID ->
-                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.ENGINE, writer);
-            case MemberTokenDecoder.TEMPLATE_ID -> settings.applyMemberToken(buffer, offset);
+            
+
+            case MemberTokenDecoder.TEMPLATE_ID,
+                    TokenStatusDecoder.TEMPLATE_ID,
+                    UserUpdateDecoder.TEMPLATE_ID,
+                    UserRemovalDecoder.TEMPLATE_ID,
+                    UsersImportedDecoder.TEMPLATE_ID -> settings.applyUserMessage(buffer, offset);
             case CloseDayDecoder.TEMPLATE_ID -> {
-                corrections.expireCorrections();
-                dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
+ corrections.expireCorrections();
+ dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
                         .tradingDay());
             }
             case DayClosedDecoder.TEMPLATE_ID ->

@@ -19,6 +19,7 @@ import io.tidemark.fix.state.FixAction;
 import io.tidemark.fix.state.FixSession;
 import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -81,7 +82,7 @@ public final class FixAcceptor {
         eventRouter = new EventRouter(lookup, accountNames, reports);
         var resets = new SequenceResets(sender, sessions.archive);
         var resends = new Resends(resets, sender, connections);
-        lifecycle = new SessionLifecycle(sessions, resets, resends, outages, sender, actions, connections);
+        lifecycle = new SessionLifecycle(lookup, sessions, resets, resends, outages, sender, actions, connections);
         protocol = new FixSessionProtocol(sessions, lifecycle, sender, rejects, orderRequests, resends);
     }
 
@@ -112,7 +113,7 @@ public final class FixAcceptor {
         } else if (session != null && message.getType() == FIX44MsgTypes.Logon) {
             lifecycle.onRepeatedLogon(session, message);
         } else if (session == null && message.getType() == FIX44MsgTypes.Heartbeat) {
-            onHeartbeatAfterLogout(input.member(), connectionId);
+            onHeartbeatAfterLogout(UserIds.getMember(input.member()), connectionId);
         }
         if (session != null && session.connectionId == connectionId) {
             inputSession = session;

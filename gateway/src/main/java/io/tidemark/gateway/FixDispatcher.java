@@ -4,6 +4,7 @@ import io.tidemark.fix.FixAcceptor;
 import io.tidemark.fix.state.FixAction;
 import io.tidemark.gateway.cancel.CancelOnDisconnect;
 import io.tidemark.gateway.cancel.MassCancels;
+import io.tidemark.protocol.base.UserIds;
 
 /** Executes the actions of the FIX acceptor between its calls, so that no account event reaches it during one. */
 final class FixDispatcher {
@@ -33,7 +34,8 @@ final class FixDispatcher {
                         massCancels.cancelOrders(
                                 cancel.clientId(),
                                 cancel.requestId(),
-                                cancel.member(),
+                                cancel.userId(),
+                                UserIds.getMember(cancel.userId()),
                                 cancel.account(),
                                 cancel.contract(),
                                 cancel.side()));

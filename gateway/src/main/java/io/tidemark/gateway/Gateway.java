@@ -68,6 +68,9 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.user.Permission;
+import io.tidemark.protocol.user.User;
+import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.CancelNoticeAckEncoder;
@@ -122,6 +125,9 @@ import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
+import io.tidemark.protocol.wire.UserRemovalDecoder;
+import io.tidemark.protocol.wire.UserUpdateDecoder;
+import io.tidemark.protocol.wire.UsersImportedDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.exchange.Exchange;
@@ -418,9 +424,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return deduplicator.hasEvictedSince(member, eventPosition) ? deduplicator.getEvictionCount() : 0;
     }
 
-    /** Returns whether {@code clientId} is unused or belongs to {@code member}. */
-    public boolean canUseClientId(long clientId, int member) {
-        return deduplicator.canUseClientId(clientId, member);
+    /** Returns whether {@code clientId} is unused or belongs to {@code userId}. */
+    public boolean canUseClientId(long clientId, int userId) {
+        return deduplicator.canUseClientId(clientId, userId);
     }
 
     /** Returns the recent result of an applied request that has no account event, or null. */
@@ -477,8 +483,6 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 orders.setCapacity(capacity.maxOrderCount());
                 fixAcceptor.setRetention(capacity.fixIdPercent(), capacity.fixFillPercent());
             }
-            case TokenStatusDecoder.TEMPLATE_ID ->
-                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.GATEWAY, writer);
             case AdmissionVerdictDecoder.TEMPLATE_ID -> shedder.onVerdict(wrapDecoder(verdict, buffer, offset));
             case FixInputDecoder.TEMPLATE_ID -> {
                 fixAcceptor.onInput(buffer, offset);
@@ -800,9 +804,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
                     massCancels.cancelBlockedOrders(selection);
                 }
             }
-            case TokenStatusDecoder.TEMPLATE_ID ->
-                settings.getTokenRegistry().applyStatus(buffer, offset, layout, Role.GATEWAY, writer);
-            case MemberTokenDecoder.TEMPLATE_ID -> onTokenReplaced(settings.applyMemberToken(buffer, offset));
+            case MemberTokenDecoder.TEMPLATE_ID,
+                    TokenStatusDecoder.TEMPLATE_ID,
+                    UserUpdateDecoder.TEMPLATE_ID,
+                    UserRemovalDecoder.TEMPLATE_ID,
+                    UsersImportedDecoder.TEMPLATE_ID -> onUserChanged(settings.applyUserMessage(buffer, offset));
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);
                 reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);
@@ -870,11 +876,15 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 || update.setsMarginTerms();
     }
 
-    /** No request that was sent with the old token may pass later, since the change may be reported as complete. */
-    private void onTokenReplaced(int member) {
-        leases.restartConfirmation();
-        parkedRequests.rejectMatchingRequests(
-                (account, request) -> account.member.index == member, Reason.CREDIT_UNAVAILABLE);
+    /** No request that {@code previous} sent with its former token or rights may pass later, since the change may be reported as complete. */
+    private void onUserChanged(@Nullable User previous) {
+        if (previous != null && Permission.TRADE.isGrantedTo(previous)) {
+            leases.restartConfirmation();
+            parkedRequests.rejectMatchingRequests(
+                    (account, request) ->
+                            account.member.index == previous.getMemberIndex() && previous.hasAccount(account.index),
+                    Reason.CREDIT_UNAVAILABLE);
+        }
     }
 
     /** Each engine expires the orders that precede {@code DayClosed} in its channel. */
@@ -898,6 +908,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
         @Override
         public ReferenceData getReferenceData() {
             return settings.getReferenceData();
+        }
+
+        @Override
+        public UserStore getUsers() {
+            return settings.getUsers();
         }
 
         @Override

@@ -47,6 +47,7 @@ final class RequestDispatcher {
     private Request request = new Request();
 
     private long batchClientId;
+    private int batchUserId;
 
     RequestDispatcher(
             RequestDeduplicator deduplicator,
@@ -73,6 +74,7 @@ final class RequestDispatcher {
 
     void dispatchBatch(DirectBuffer buffer, int offset, int length) {
         batchClientId = Messages.wrapDecoder(batch, buffer, offset).clientId();
+        batchUserId = batch.member();
         deduplicator.applyBatch(buffer, offset, length, batchHandler);
     }
 
@@ -103,6 +105,7 @@ final class RequestDispatcher {
                     Reason reason = massCancels.cancelOrders(
                             clientId,
                             requestId,
+                            batchUserId,
                             massCancel.member(),
                             massCancel.account(),
                             massCancel.contract(),

@@ -40,7 +40,6 @@ import io.tidemark.ledger.valuation.UnreportedFillHolds;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
@@ -53,11 +52,12 @@ import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
-import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.admin.TransferRecord;
+import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.ArchiveCheckpointDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
@@ -99,7 +99,6 @@ import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
-import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.protocol.wire.WorkingLotsTotalDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.CarriedImbalance;
@@ -115,6 +114,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -237,8 +237,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 transfers.onTransfer(Messages.wrapDecoder(new LoggedTransferDecoder(), buffer, offset));
             case LoggedCommandDecoder.TEMPLATE_ID ->
                 authority.onCommand(Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, offset));
-            case TokenStatusDecoder.TEMPLATE_ID ->
-                shard.settings.getTokenRegistry().applyStatus(buffer, offset, shard.layout, Role.LEDGER, shard.writer);
             case ArchiveCheckpointDecoder.TEMPLATE_ID ->
                 getArchive().applyCheckpoint(Messages.wrapDecoder(new ArchiveCheckpointDecoder(), buffer, offset));
             case LoggedCommandPartDecoder.TEMPLATE_ID ->
@@ -299,8 +297,6 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case MarkConfirmationDecoder.TEMPLATE_ID ->
                 marks.confirmFills(Messages.wrapDecoder(new MarkConfirmationDecoder(), buffer, offset)
                         .contract());
-            case TokenStatusDecoder.TEMPLATE_ID ->
-                shard.settings.getTokenRegistry().applyStatus(buffer, offset, shard.layout, Role.LEDGER, shard.writer);
             case BarrierDecoder.TEMPLATE_ID ->
                 leases.onBarrier(
                         shard.layout.getIndexInRole(sourceGroup),
@@ -619,13 +615,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
-    public @Nullable String findTokenHash(String member) {
-        return shard.settings.findTokenHash(member);
-    }
-
-    @Override
-    public TokenRegistry getTokenRegistry() {
-        return shard.settings.getTokenRegistry();
+    public UserStore getUsers() {
+        return shard.settings.getUsers();
     }
 
     @Override
@@ -678,8 +669,20 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
-    public Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query) {
-        return reports.listAccounts(query);
+    public Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query, IntPredicate accountFilter) {
+        return reports.listAccounts(query, accountFilter);
+    }
+
+    @Override
+    public Page<UserInfo> listUsers(LedgerRequest.ListUsers query) {
+        return reports.listUsers(query);
+    }
+
+    @Override
+    public List<Change> listMemberChanges(String member, LedgerRequest.ListChanges query) {
+        return changeLog.listMemberChanges(member, query.beforeTimeUs(), query.maxCount()).stream()
+                .map(authority::addProgress)
+                .toList();
     }
 
     @Override

@@ -17,7 +17,9 @@ import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Account;
@@ -43,6 +45,9 @@ final class LedgerReports {
     /** Smaller than other pages, because each row lists a loan per gateway and engine. */
     static final int FUNDS_PAGE_SIZE = 100;
 
+    /** A page of users ends once it has this many names of accounts. */
+    private static final int MAX_ACCOUNTS_PER_USER_PAGE = 5_000;
+
     private final Shard shard;
     private final Marks marks;
     private final Members members;
@@ -64,11 +69,11 @@ final class LedgerReports {
         return createPage(indexes, FUNDS_PAGE_SIZE, index -> describeFunds(members.getMember(index)));
     }
 
-    Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query) {
+    Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query, IntPredicate accountFilter) {
         ReferenceData referenceData = shard.getReferenceData();
         IntPredicate isSelected = selectMember(query.member());
         IntStream indexes = IntStream.range(Math.max(0, query.start().index()), referenceData.getAccountCount())
-                .filter(index -> isSelected.test(referenceData.getAccountMember(index)));
+                .filter(index -> isSelected.test(referenceData.getAccountMember(index)) && accountFilter.test(index));
         return createPage(indexes, Page.MAX_ROW_COUNT, index -> {
             Account account = referenceData.getAccount(index);
             String group = account.group() == ReferenceData.NO_GROUP ? "" : referenceData.getGroupName(account.group());
@@ -148,11 +153,35 @@ final class LedgerReports {
     }
 
     List<ExchangeInfo.KillSwitchInfo> listKillSwitches() {
-        return Stream.of(Scope.values())
-                .flatMap(scope -> shard.settings
-                        .listBlocked(PartyType.valueOf(scope.name()))
-                        .mapToObj(party -> new ExchangeInfo.KillSwitchInfo(scope, getPartyName(scope, party))))
+        return Stream.of(false, true)
+                .flatMap(isOfMember -> Stream.of(Scope.values())
+                        .flatMap(scope -> shard.settings
+                                .listBlocked(PartyType.valueOf(scope.name()), isOfMember)
+                                .mapToObj(party -> describeKillSwitch(scope, party, isOfMember))))
                 .toList();
+    }
+
+    /** A cursor has the member's index and the user's id. */
+    Page<UserInfo> listUsers(LedgerRequest.ListUsers query) {
+        IntPredicate isSelected = selectMember(query.member());
+        Page.Cursor start = query.start();
+        List<User> users = shard.settings
+                .getUsers()
+                .listUsers(user -> isSelected.test(user.getMemberIndex())
+                        && (user.getMemberIndex() == start.index()
+                                ? user.id() >= start.key()
+                                : user.getMemberIndex() > start.index()));
+        List<UserInfo> rows = new ArrayList<>();
+        int accountCount = 0;
+        for (User user : users) {
+            if (rows.size() == Page.MAX_ROW_COUNT || accountCount >= MAX_ACCOUNTS_PER_USER_PAGE) {
+                return new Page<>(rows, new Page.Cursor(user.getMemberIndex(), user.id()));
+            }
+            rows.add(UserInfo.create(
+                    user, shard.getReferenceData().getAccountCount(), shard.getReferenceData()::getAccountName));
+            accountCount += user.accounts() == null ? 0 : user.accounts().size();
+        }
+        return new Page<>(rows, null);
     }
 
     /** Returns the stored metrics, and the gauges that sum over members and gateways. */
@@ -231,6 +260,12 @@ final class LedgerReports {
                 contract.weight(),
                 marks.getPrice(index),
                 shard.getReferenceData().getStatus(index));
+    }
+
+    private ExchangeInfo.KillSwitchInfo describeKillSwitch(Scope scope, int party, boolean isOfMember) {
+        int member = scope == Scope.ACCOUNT ? shard.getReferenceData().getAccountMember(party) : party;
+        return new ExchangeInfo.KillSwitchInfo(
+                scope, getPartyName(scope, party), isOfMember ? getPartyName(Scope.MEMBER, member) : null);
     }
 
     private String getPartyName(Scope scope, int party) {

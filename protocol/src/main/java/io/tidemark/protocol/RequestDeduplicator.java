@@ -2,6 +2,7 @@ package io.tidemark.protocol;
 
 import io.tidemark.protocol.base.KeyedHash;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import java.io.DataInput;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Replicated state that applies each request of a {@code RequestBatch} once, however often the client sends it.
  *
- * <p>A {@code clientId} belongs to the member that used it first. The table is bounded: when it is full, the member with
+ * <p>A {@code clientId} belongs to the user that used it first. The table is bounded: when it is full, the member with
  * the most clients without a session loses the least recently active half of those, so no member can evict one that has fewer. A
  * later batch of an evicted client is dropped, unless it starts at the {@code clientId}. A client therefore repeats its first batch
  * only while {@link #getEvictionCount} is unchanged.
@@ -39,16 +40,20 @@ public final class RequestDeduplicator {
 
     private static final class Client {
         final long clientId;
-        final int member;
+        final int userId;
         long nextRequestId;
         long lastUseNumber;
         boolean hasSession;
 
-        Client(long clientId, int member, long nextRequestId, long lastUseNumber) {
+        Client(long clientId, int userId, long nextRequestId, long lastUseNumber) {
             this.clientId = clientId;
-            this.member = member;
+            this.userId = userId;
             this.nextRequestId = nextRequestId;
             this.lastUseNumber = lastUseNumber;
+        }
+
+        int getMember() {
+            return UserIds.getMember(userId);
         }
     }
 
@@ -75,7 +80,7 @@ public final class RequestDeduplicator {
         this.eventPositionSource = eventPositionSource;
     }
 
-    /** Applies a well-formed batch, unless it leaves a gap in the request ids or has another member's client id. */
+    /** Applies a well-formed batch, unless it leaves a gap in the request ids or has another user's client id. */
     public void applyBatch(DirectBuffer buffer, int offset, int length, RequestHandler handler) {
         long clientId = Messages.wrapDecoder(batch, buffer, offset).clientId();
         long requestId = batch.firstRequestId();
@@ -102,7 +107,7 @@ public final class RequestDeduplicator {
     public void recordResult(long clientId, long requestId, Reason reason) {
         Client client = clients.get(KeyedHash.mixValue(clientId));
         if (client != null) {
-            results.addResult(client.member, clientId, requestId, reason);
+            results.addResult(client.getMember(), clientId, requestId, reason);
         }
     }
 
@@ -113,19 +118,19 @@ public final class RequestDeduplicator {
     /** Returns the member that owns {@code clientId}, or -1 if it is unused or an operator's. */
     public int getOwner(long clientId) {
         Client client = clients.get(KeyedHash.mixValue(clientId));
-        return client == null ? -1 : client.member;
+        return client == null ? -1 : client.getMember();
     }
 
-    /** Returns whether {@code clientId} is unused or belongs to {@code member}. */
-    public boolean canUseClientId(long clientId, int member) {
+    /** Returns whether {@code clientId} is unused or belongs to {@code userId}. */
+    public boolean canUseClientId(long clientId, int userId) {
         Client client = clients.get(KeyedHash.mixValue(clientId));
-        return client == null || client.member == member;
+        return client == null || client.userId == userId;
     }
 
-    /** Records a use of {@code clientId} in a session of {@code member}, or returns false if it belongs to another member. */
-    public boolean claimClientId(long clientId, int member) {
-        Client client = getOrAddClient(clientId, member);
-        if (client.member != member) {
+    /** Records a use of {@code clientId} in a session of {@code userId}, or returns false if it belongs to another user. */
+    public boolean claimClientId(long clientId, int userId) {
+        Client client = getOrAddClient(clientId, userId);
+        if (client.userId != userId) {
             return false;
         }
         recordUse(client, /* hasSession= */ true);
@@ -160,7 +165,7 @@ public final class RequestDeduplicator {
         output.writeLong(evictionCount);
         Snapshots.writeEach(output, listClientsByActivity(client -> true), client -> {
             output.writeLong(client.clientId);
-            output.writeInt(client.member);
+            output.writeInt(client.userId);
             output.writeLong(client.nextRequestId);
             output.writeLong(client.lastUseNumber);
             output.writeBoolean(client.hasSession);
@@ -184,13 +189,13 @@ public final class RequestDeduplicator {
         Snapshots.readEach(input, () -> evictionPositionsByMember.put(input.readInt(), input.readLong()));
     }
 
-    private Client getOrAddClient(long clientId, int member) {
+    private Client getOrAddClient(long clientId, int userId) {
         Client client = clients.get(KeyedHash.mixValue(clientId));
         if (client == null) {
             if (clients.size() == MAX_CLIENT_COUNT) {
                 evictClientsOfLargestMember();
             }
-            client = new Client(clientId, member, clientId, 0);
+            client = new Client(clientId, userId, clientId, 0);
             clients.put(KeyedHash.mixValue(clientId), client);
         }
         return client;
@@ -207,10 +212,9 @@ public final class RequestDeduplicator {
         boolean hasIdleClient = clients.values().stream().anyMatch(client -> !client.hasSession);
         Map<Integer, List<Client>> clientsByMember =
                 listClientsByActivity(client -> !hasIdleClient || !client.hasSession).stream()
-                        .collect(Collectors.groupingBy(
-                                client -> client.member, LinkedHashMap::new, Collectors.toList()));
+                        .collect(Collectors.groupingBy(Client::getMember, LinkedHashMap::new, Collectors.toList()));
         List<Client> largest = Collections.max(clientsByMember.values(), Comparator.comparingInt(List::size));
-        evictionPositionsByMember.put(largest.get(0).member, eventPositionSource.getAsLong());
+        evictionPositionsByMember.put(largest.get(0).getMember(), eventPositionSource.getAsLong());
         largest.subList(0, (largest.size() + 1) / 2).forEach(idle -> clients.remove(KeyedHash.mixValue(idle.clientId)));
     }
 

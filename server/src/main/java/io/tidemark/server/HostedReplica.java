@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.user.User;
 import io.tidemark.replication.EntryStage;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.FileDisk;
@@ -13,14 +13,12 @@ import io.tidemark.replication.io.Network;
 import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.log.ReplicatedLog;
+import io.tidemark.server.access.Authenticator;
+import io.tidemark.server.access.ScopedRequests;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
-import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ReplicaDefinition;
-import io.tidemark.server.config.edit.TokenEdits;
-import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.connection.ClientRegistry;
-import io.tidemark.server.connection.CredentialsReloader;
 import io.tidemark.server.fix.FixListener;
 import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.HttpListener;
@@ -68,7 +66,6 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
     /** Opens the data directory, which the caller has locked, on any thread. Adds what it opens to {@code resources}. */
     HostedReplica(
             NodeSettings settings,
-            NodeCredentials credentials,
             ProcessContext process,
             ReplicaLoop loop,
             Resources resources,
@@ -83,12 +80,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         service = openService(loop.getRouter().createNetwork(config.id()));
         service.setRestoreCondition(process.restoreRequirement()::isActive);
         service.setGrowthLimit(process.memory().getGrowthLimit());
-        authenticator = new Authenticator(
-                credentials,
-                TokenEdits.recordCredentials(credentials, config.dataDirectory())
-                        .addRemovedHashes(process.revocationFile().readHashes()),
-                service);
-        authenticator.setLatestInheritedHashes(process.revocationFile().readLatestInheritedHashes());
+        authenticator = new Authenticator(process.credentials(), process.revocationFile(), service);
     }
 
     /** Like {@link #startListeners}, on the running loop. An error stops this replica. */
@@ -224,12 +216,6 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                     process.inputBudget()));
             agent.addPoller(fixListener);
         }
-        agent.addPoller(new CredentialsReloader(
-                settings.topology().nodeCredentialsFile(),
-                config.dataDirectory(),
-                process.revocationFile(),
-                authenticator,
-                Worker.create("credentials", agent)));
         TcpListener.listen(agent, config.getBindAddress(config.address()), nodeListener);
         resources.add(new HttpListener(
                 config.getBindAddress(config.httpAddress()),
@@ -252,13 +238,17 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                         clients,
                         config.getArchiveDirectory(),
                         process.certificateExpiry())
-                .addRoutes(router, settings.getMetricsAccess());
-        ApiRouter.addRoutes(router, process.apiContext(), config.address());
+                .addRoutes(router, settings.areMetricsPublic());
+        ApiRouter.addRoutes(
+                router,
+                process.apiContext(),
+                config.address(),
+                user -> caller.readOnLoop(new ScopedRequests(service, user)::describeUser));
         StaticFiles.addRoutes(router);
         return router;
     }
 
-    private CompletableFuture<Optional<Principal>> authenticateBearer(String token) {
+    private CompletableFuture<Optional<User>> authenticateBearer(String token) {
         return authenticator.confirmState(List.of(token)).thenApply(isConfirmed -> {
             if (!isConfirmed) {
                 throw new HttpException(HTTP_UNAVAILABLE, Authenticator.UNCONFIRMED_MESSAGE);

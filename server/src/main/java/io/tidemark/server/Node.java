@@ -6,6 +6,7 @@ import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.server.access.RevocationFile;
 import io.tidemark.server.api.call.ApiContext;
 import io.tidemark.server.api.call.UserSessions;
 import io.tidemark.server.budget.MemoryBudget;
@@ -13,12 +14,10 @@ import io.tidemark.server.config.Certificates;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
-import io.tidemark.server.config.RevocationFile;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.address.AddressProbe;
 import io.tidemark.server.config.address.CurrentAddresses;
 import io.tidemark.server.config.tuning.Setting;
-import io.tidemark.server.connection.CredentialsReloader;
 import io.tidemark.server.directory.DataDirectoryLock;
 import io.tidemark.server.directory.LogOwnerFile;
 import io.tidemark.server.directory.RestoreRequirement;
@@ -201,7 +200,7 @@ public final class Node implements AutoCloseable {
                 MemoryBudget.readYoungGenerationLimit());
         logLoweredLimits(memory, replicas);
         InputBudget inputBudget = memory.createInputBudget();
-        NodeCredentials credentials = CredentialsReloader.readCompleteFile(topology.nodeCredentialsFile());
+        NodeCredentials credentials = NodeCredentials.read(topology.nodeCredentialsFile());
         var addresses = new CurrentAddresses(topology);
         resources.add(new AddressRefresher(addresses, new AddressProbe(tlsContext)));
         return new ProcessContext(
@@ -218,7 +217,7 @@ public final class Node implements AutoCloseable {
                         new UserSessions(topology, addresses, credentials.getApiMarker(), tlsContext, inputBudget))),
                 new FairExecutor(Worker.createExecutor("directory", 2)),
                 credentials,
-                new RevocationFile(topology.nodeCredentialsFile()),
+                new RevocationFile(topology.nodeCredentialsFile(), Worker.createExecutor("revocations", 1)),
                 tlsContext,
                 Optional.ofNullable(topology.tlsDirectory())
                         .map(directory -> Certificates.readExpiry(

@@ -16,7 +16,6 @@ import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.tuning.Setting;
 import io.tidemark.server.config.tuning.Tuning;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.session.ServiceContext;
 import io.tidemark.upgrade.PreviousReleases;
 
@@ -72,10 +71,9 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 environment);
     }
 
-    Access getMetricsAccess() {
-        boolean isOpen = topology.tuning().getText(Setting.METRICS_ACCESS).equals("open_on_loopback")
+    boolean areMetricsPublic() {
+        return topology.tuning().getText(Setting.METRICS_ACCESS).equals("open_on_loopback")
                 && ReplicaDefinition.isLoopbackHost(node.bindHost());
-        return isOpen ? Access.PUBLIC : Access.READ_ONLY;
     }
 
     private ReplicaConfig createReplicaConfig(long maxRetentionBytes) {

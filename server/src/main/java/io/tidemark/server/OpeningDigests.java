@@ -2,8 +2,8 @@ package io.tidemark.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.server.config.ReplicaDefinition;
-import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.tuning.Setting;
 import io.tidemark.server.directory.DataDirectoryLock;

@@ -5,9 +5,7 @@ import io.tidemark.replication.io.StorageException;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.LostEntriesException;
 import io.tidemark.replication.log.ReplicatedLog;
-import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.ReplicaDefinition;
-import io.tidemark.server.connection.CredentialsReloader;
 import io.tidemark.server.directory.LogOwnerFile;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
@@ -66,7 +64,7 @@ final class ReplicaSupervisor implements LeaderBalancer.Group, Poller, AutoClose
         eventLoop = loop.getEventLoop();
         process.resources().add(this);
         try {
-            replica = new HostedReplica(settings, process.credentials(), process, loop, resources, this::stopReplica);
+            replica = new HostedReplica(settings, process, loop, resources, this::stopReplica);
             replica.startListeners();
         } catch (StorageException | AssertionError failure) {
             stopReplica(failure);
@@ -174,10 +172,8 @@ final class ReplicaSupervisor implements LeaderBalancer.Group, Poller, AutoClose
         try {
             LogOwnerFile.checkExists(definition.dataDirectory());
             process.sharedLog().checkCanRestart(definition);
-            NodeCredentials credentials =
-                    CredentialsReloader.readCompleteFile(settings.topology().nodeCredentialsFile());
             var newSettings = new NodeSettings(settings.topology(), definition, LogConfig.NO_REPLICA);
-            var newReplica = new HostedReplica(newSettings, credentials, process, loop, resources, this::stopReplica);
+            var newReplica = new HostedReplica(newSettings, process, loop, resources, this::stopReplica);
             eventLoop.execute(() -> onReopened(newReplica));
         } catch (IOException | RuntimeException | AssertionError failure) {
             eventLoop.execute(() -> {

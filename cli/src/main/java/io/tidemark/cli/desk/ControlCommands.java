@@ -148,9 +148,16 @@ final class ControlCommands {
         @Option(names = "--release", description = "Let it trade again.")
         boolean releases;
 
+        @Option(
+                names = "--owner",
+                paramLabel = "MEMBER",
+                description = "Set this member's own switch. Default: your member's, or for an operator the exchange's")
+        @Nullable
+        String owner;
+
         @Override
         public void runCommand(ApiClient client) throws IOException {
-            var body = new ChangeRoutes.KillSwitchBody(!releases);
+            var body = new ChangeRoutes.KillSwitchBody(!releases, owner);
             sendChange(client, "PUT", formatPath("kill-switches", Codes.getCode(scope), name), body);
         }
     }

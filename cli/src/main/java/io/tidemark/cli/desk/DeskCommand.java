@@ -2,6 +2,8 @@ package io.tidemark.cli.desk;
 
 import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
+import io.tidemark.cli.desk.user.MemberTokenCommand;
+import io.tidemark.cli.desk.user.UserCommands;
 import picocli.CommandLine.Command;
 
 /** The parent of the risk desk's commands. */
@@ -28,8 +30,12 @@ import picocli.CommandLine.Command;
             PositionCommands.BustTrade.class,
             PositionCommands.EnterTrade.class,
             PositionCommands.TransferPosition.class,
-            TokenCommand.AddMember.class,
-            TokenCommand.ReplaceToken.class,
+            MemberTokenCommand.AddMember.class,
+            MemberTokenCommand.ReplaceToken.class,
+            UserCommands.AddUser.class,
+            UserCommands.ChangeUser.class,
+            UserCommands.ReplaceUserToken.class,
+            UserCommands.RemoveUser.class,
             AccountCommands.AddAccount.class,
             AccountCommands.AddAccounts.class,
             AddListingCommands.AddProduct.class,
@@ -48,6 +54,7 @@ import picocli.CommandLine.Command;
             ArchiveCommand.ListSettledPositions.class,
             ReportCommands.ShowCredit.class,
             ReportCommands.ListAccounts.class,
+            UserCommands.ListUsers.class,
             ReportCommands.ListPositions.class,
             ReportCommands.ListOrders.class,
             ReportCommands.ListLimits.class,

@@ -158,7 +158,11 @@ final class ReportCommands {
     static final class ListKillSwitches extends ApiCommand {
         @Override
         public void runCommand(ApiClient client) throws IOException {
-            printRows(client.readRows("/kill-switches", Integer.MAX_VALUE), new Table().addText("scope", "id"));
+            printRows(
+                    client.readRows("/kill-switches", Integer.MAX_VALUE),
+                    new Table()
+                            .addText("scope", "id")
+                            .addComputed("owner", row -> row.path("owner").stringValue("(exchange)")));
         }
     }
 

@@ -86,6 +86,22 @@ public final class Directory {
         }
     }
 
+    private Directory(Directory source, Directory nameSource) {
+        clusterId = source.clusterId;
+        layout = source.layout;
+        nodes = source.nodes;
+        announcedNodes = source.announcedNodes;
+        contractVersion = source.contractVersion;
+        contracts = source.contracts;
+        contractsByName = source.contractsByName;
+        membersByName = new LinkedHashMap<>(source.membersByName);
+        membersByName.putAll(nameSource.membersByName);
+        accountsByName = new LinkedHashMap<>(source.accountsByName);
+        accountsByName.putAll(nameSource.accountsByName);
+        accountsByIndex = new Int2ObjectHashMap<>();
+        accountsByName.values().forEach(account -> accountsByIndex.put(account.index(), account));
+    }
+
     private Directory(Directory source, List<Endpoint> nodes, Directory contractSource) {
         this.nodes = List.copyOf(nodes);
         announcedNodes = source.announcedNodes;
@@ -115,9 +131,13 @@ public final class Directory {
                 : this;
     }
 
-    /** Members and accounts are only added, in one order. So of two directories for the same users, the larger includes the other. */
-    public boolean hasMoreNamesThan(Directory other) {
-        return membersByName.size() + accountsByName.size() > other.membersByName.size() + other.accountsByName.size();
+    /** Returns a directory with the members and accounts of both. A name keeps its index, but a user can lose an account and gain another. */
+    public Directory withNamesOf(Directory other) {
+        if (membersByName.keySet().containsAll(other.membersByName.keySet())
+                && accountsByName.keySet().containsAll(other.accountsByName.keySet())) {
+            return this;
+        }
+        return new Directory(this, other);
     }
 
     /** Rises with each listing, expiry, halt and change of price limits. */

@@ -21,6 +21,7 @@ import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.admin.TransferRecord;
+import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
@@ -38,7 +39,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that the risk desk does on a running cluster. Changes are recorded under the name of the user who owns
+ * Everything that the risk desk does on a running cluster. With a risk user's token, it is limited to that user's member.
+ * Changes are recorded under the name of the user who owns
  * the client's token. Methods block and fail as those of {@link MemberQueries} do. After an {@code
  * OutcomeUnknownException}, repeat the call with the same key: it takes effect once.
  */
@@ -276,6 +278,23 @@ public final class RiskDesk extends MemberQueries {
                 .toList();
     }
 
+    /** Lists the users of {@code member}, or all users if it is null. */
+    public List<UserInfo> listUsers(@Nullable String member) throws IOException {
+        return calls.readPages(
+                        IntStream.of(calls.getAuthorityGroup()), start -> new LedgerRequest.ListUsers(member, start))
+                .toList();
+    }
+
+    /** Reads one page of {@link #listUsers}. */
+    public ClusterPage<UserInfo> readUserPage(@Nullable String member, ClusterPage.Cursor cursor) throws IOException {
+        return calls.readPage(
+                        IntStream.of(calls.getAuthorityGroup()),
+                        cursor,
+                        start -> new LedgerRequest.ListUsers(member, start))
+                .requireComplete();
+    }
+
+    /** A risk user gets the switches that block an account of its member. */
     public List<ExchangeInfo.KillSwitchInfo> listKillSwitches() throws IOException {
         return calls.callAuthority(new LedgerRequest.ListKillSwitches());
     }

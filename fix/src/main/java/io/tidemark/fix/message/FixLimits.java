@@ -18,7 +18,10 @@ public final class FixLimits {
     public static final int MAX_HEARTBEAT_INTERVAL_SECONDS = 300;
     public static final int MAX_CLOCK_SKEW_SECONDS = 120;
     public static final long MAX_SEQ_NUM = Long.MAX_VALUE / 2;
-    public static final int MAX_SESSIONS_PER_MEMBER = 16;
+    public static final int MAX_SESSIONS_PER_USER = 16;
+
+    /** Each account event visits the sessions of its member. */
+    public static final int MAX_SESSIONS_PER_MEMBER = 64;
 
     /** The highest number at which a client can make the gateway continue its own sequence. */
     public static final int MAX_EXPECTED_SEQ_NUM = 99_999_999;

@@ -14,7 +14,7 @@ import io.tidemark.reference.ReferenceData;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Turns each account event into reports for the session that entered the order and for the member's drop copies. */
+/** Turns each account event into reports for the session that entered the order and for the member's drop copies, if their users have the account. */
 public final class EventRouter {
     private final GatewayLookup lookup;
     private final AccountNames accountNames;
@@ -48,7 +48,7 @@ public final class EventRouter {
             order = reportToOwner(memberSessions.get(index), event);
         }
         for (int index = 0; index < memberSessions.size(); index++) {
-            if (memberSessions.get(index).isDropCopy) {
+            if (memberSessions.get(index).isDropCopy && hasAccount(memberSessions.get(index), event)) {
                 order = order != null ? order : describeBinaryOrder(event);
                 reports.sendExecution(memberSessions.get(index), order, origClOrdId, event);
             }
@@ -96,10 +96,14 @@ public final class EventRouter {
         if (order.hasEnded()) {
             session.orders.retireOrder(order);
         }
-        if (!session.isDropCopy) {
+        if (!session.isDropCopy && hasAccount(session, event)) {
             reports.sendExecution(session, order, origClOrdId, event);
         }
         return order;
+    }
+
+    private boolean hasAccount(FixSession session, AccountEventDecoder event) {
+        return lookup.getUsers().hasAccount(session.userId, event.account());
     }
 
     private FixOrder describeBinaryOrder(AccountEventDecoder event) {

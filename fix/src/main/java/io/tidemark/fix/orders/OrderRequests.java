@@ -114,7 +114,9 @@ public final class OrderRequests {
         boolean isDuplicate = earlierOrder != null && isDuplicate(session, clOrdId);
         boolean mayBeSameOrder = earlierOrder != null
                 && (earlierOrder.tradingDay == archive.getTradingDay() || hasSameInstrument(earlierOrder, order));
-        if (earlierOrder != null && isDuplicate) {
+        if (earlierOrder != null && isDuplicate && !isVisible(session, earlierOrder)) {
+            rejectEvictedId(session, message, FIX44Tags.ClOrdID);
+        } else if (earlierOrder != null && isDuplicate) {
             if (isPossResend && mayBeSameOrder) {
                 reports.sendStatus(session, earlierOrder, selectRouting(earlierOrder), null);
             } else {
@@ -163,7 +165,7 @@ public final class OrderRequests {
         boolean isUnsupported = isReplace
                 && (readTimeInForce(message) != TimeInForce.DAY
                         || UnsupportedFields.findTag(message) != UnsupportedFields.NO_TAG);
-        FixOrder order = session.orders.findByClOrdId(origClOrdId);
+        FixOrder order = findVisibleOrder(session, origClOrdId);
         clOrdId.routing = selectRouting(order);
 
         if (order == null && archive.mayContainId(session, origClOrdId)) {
@@ -230,7 +232,7 @@ public final class OrderRequests {
         } else {
             session.massCancels.put(++massCancelCount, massCancel);
             actions.add(new FixAction.CancelOrders(
-                    session.clientId, massCancelCount, session.member, account, contract, side));
+                    session.clientId, massCancelCount, session.userId, account, contract, side));
             return;
         }
         reports.sendMassCancelReport(session, massCancel, reason, text);
@@ -257,7 +259,7 @@ public final class OrderRequests {
         unknownOrder.status = OrdStatusValues.Rejected;
         CharSequence statusRequestId =
                 message.hasField(FIX44Tags.OrdStatusReqID) ? message.getId(FIX44Tags.OrdStatusReqID) : null;
-        FixOrder order = session.orders.findByClOrdId(clOrdId);
+        FixOrder order = findVisibleOrder(session, clOrdId);
         if (order != null
                 && order.tradingDay != archive.getTradingDay()
                 && !(order.symbol.equals(unknownOrder.symbol) && order.side == unknownOrder.side)) {
@@ -345,7 +347,7 @@ public final class OrderRequests {
                 "the id in tag " + tag + " may have been used today, and its result is no longer retained");
     }
 
-    /** Returns {@code NOT_FOUND} also for an account of another member or another gateway. */
+    /** Returns {@code NOT_FOUND} also for an account of another member or another gateway, or one that the user lacks. */
     private int findAccount(FixSession session, CharSequence name) {
         int account = findOwnAccount(session, name);
         return account != ReferenceData.NOT_FOUND && lookup.getReferenceData().getAccountGateway(account) == gateway
@@ -353,7 +355,7 @@ public final class OrderRequests {
                 : ReferenceData.NOT_FOUND;
     }
 
-    /** Takes a name that {@link #findAccount} has not found, and returns null unless the session's member has that account. */
+    /** Takes a name that {@link #findAccount} has not found, and returns null unless the session's user has that account. */
     private @Nullable String describeRemoteAccount(FixSession session, CharSequence name) {
         int account = findOwnAccount(session, name);
         return account == ReferenceData.NOT_FOUND
@@ -366,9 +368,23 @@ public final class OrderRequests {
     private int findOwnAccount(FixSession session, CharSequence name) {
         ReferenceData referenceData = lookup.getReferenceData();
         int account = referenceData.findAccount(name);
-        return account != ReferenceData.NOT_FOUND && referenceData.getAccountMember(account) == session.member
+        return account != ReferenceData.NOT_FOUND
+                        && referenceData.getAccountMember(account) == session.member
+                        && lookup.getUsers().hasAccount(session.userId, account)
                 ? account
                 : ReferenceData.NOT_FOUND;
+    }
+
+    private @Nullable FixOrder findVisibleOrder(FixSession session, ClOrdId id) {
+        FixOrder order = session.orders.findByClOrdId(id);
+        return order != null && isVisible(session, order) ? order : null;
+    }
+
+    /** The user may have lost the order's account since. An order that never reached the gateway has no account. */
+    private boolean isVisible(FixSession session, FixOrder order) {
+        return lookup.getUsers().findAccounts(session.userId) == null
+                || order.account.isEmpty()
+                || findOwnAccount(session, order.account) != ReferenceData.NOT_FOUND;
     }
 
     /** Allocates only for an unknown symbol. */

@@ -8,6 +8,7 @@ import io.tidemark.fix.message.InvalidFieldException;
 import io.tidemark.fix.state.Delivery;
 import io.tidemark.fix.state.FixAction;
 import io.tidemark.fix.state.FixSession;
+import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.fix.store.FieldWriter;
 import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
@@ -26,6 +27,7 @@ public final class SessionLifecycle {
     /** A connection that is silent for this many heartbeat intervals counts as lost. */
     public static final int TIMEOUT_INTERVAL_COUNT = 3;
 
+    private final GatewayLookup lookup;
     private final SessionTable sessions;
     private final SequenceResets resets;
     private final Resends resends;
@@ -38,6 +40,7 @@ public final class SessionLifecycle {
     private long nextDeadlineNs = StateMachine.NO_DEADLINE;
 
     public SessionLifecycle(
+            GatewayLookup lookup,
             SessionTable sessions,
             SequenceResets resets,
             Resends resends,
@@ -45,6 +48,7 @@ public final class SessionLifecycle {
             FixSender sender,
             Queue<FixAction> actions,
             LongFunction<ConnectionListener> connections) {
+        this.lookup = lookup;
         this.sessions = sessions;
         this.resets = resets;
         this.resends = resends;
@@ -55,11 +59,11 @@ public final class SessionLifecycle {
     }
 
     /** Answers a Logon. Returns its session, which has no connection if the Logon is refused, or null. */
-    public @Nullable FixSession logOn(long connectionId, int member, InboundMessage logon) {
+    public @Nullable FixSession logOn(long connectionId, int userId, InboundMessage logon) {
         FixSession session;
         try {
             session = selectSession(
-                    member,
+                    userId,
                     logon.getId(FIX44Tags.SenderCompID).toString(),
                     logon.getId(FIX44Tags.TargetCompID).toString());
         } catch (InvalidFieldException error) {
@@ -176,6 +180,9 @@ public final class SessionLifecycle {
         long heartbeatSeconds = logon.getInteger(FIX44Tags.HeartBtInt, 1, FixLimits.MAX_HEARTBEAT_INTERVAL_SECONDS);
         char encryptMethod = logon.getChoice(FIX44Tags.EncryptMethod, "0");
         boolean isDropCopy = logon.getFlag(DROP_COPY_TAG);
+        if (!isDropCopy && !lookup.getUsers().canTrade(session.userId)) {
+            throw InboundMessage.createValueError(DROP_COPY_TAG, "must be Y, because this user's role may not trade");
+        }
         boolean cancelsOnDisconnect = logon.getFlag(CANCEL_ON_DISCONNECT_TAG);
         long clientExpectedSeqNum = getNextExpectedSeqNum(logon);
         long sendingTimeUs = MessageChecks.checkSendingTime(logon, sender.getWallTimeMs());
@@ -291,13 +298,13 @@ public final class SessionLifecycle {
         session.inbound.clearGap();
     }
 
-    private FixSession selectSession(int member, String senderCompId, String targetCompId)
+    private FixSession selectSession(int userId, String senderCompId, String targetCompId)
             throws InvalidFieldException {
-        FixSession session = sessions.findOrCreate(member, senderCompId, targetCompId);
+        FixSession session = sessions.findOrCreate(userId, senderCompId, targetCompId, lookup.getUsers());
         if (session == null) {
             throw InboundMessage.createValueError(
                     FIX44Tags.SenderCompID,
-                    "names a new session, but the member or the gateway is at its session limit");
+                    "names a new session, but the user, the member or the gateway is at its session limit");
         }
         return session;
     }

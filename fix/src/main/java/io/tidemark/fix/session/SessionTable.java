@@ -8,6 +8,8 @@ import io.tidemark.fix.state.SessionPools;
 import io.tidemark.fix.store.MessageQueue;
 import io.tidemark.fix.store.StoredMessage;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.base.UserIds;
+import io.tidemark.protocol.user.UserStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -85,28 +88,35 @@ public final class SessionTable {
     }
 
     /**
-     * Returns the session, which is created on first use. At a limit it replaces the member's session that has been idle
-     * longest, and returns null if none of them is replaceable.
+     * Returns the session, which is created on first use. At a limit it replaces the longest idle session of this user or of a removed
+     * one, and returns null if none of them is replaceable.
      */
-    public @Nullable FixSession findOrCreate(int member, String senderCompId, String targetCompId) {
+    public @Nullable FixSession findOrCreate(int userId, String senderCompId, String targetCompId, UserStore users) {
+        int member = UserIds.getMember(userId);
         for (FixSession session : getSessions(member)) {
-            if (session.hasName(member, senderCompId, targetCompId)) {
+            if (session.hasName(userId, senderCompId, targetCompId)) {
                 return session;
             }
         }
         int memberLimit = sessions.size() < FixLimits.MAX_SESSION_COUNT
                 ? FixLimits.MAX_SESSIONS_PER_MEMBER
                 : FixLimits.GUARANTEED_SESSIONS_PER_MEMBER;
-        boolean isAtLimit = getSessions(member).size() >= memberLimit;
-        if (isAtLimit && !removeIdleSession(member)) {
+        boolean isAtUserLimit = getSessions(member).stream()
+                        .filter(other -> other.userId == userId)
+                        .count()
+                >= FixLimits.MAX_SESSIONS_PER_USER;
+        Predicate<FixSession> isCandidate = other -> other.userId == userId
+                ? isReplaceable(other)
+                : !isAtUserLimit && users.isRemoved(other.userId) && isIdle(other);
+        if ((isAtUserLimit || getSessions(member).size() >= memberLimit) && !removeIdleSession(member, isCandidate)) {
             return null;
         }
         FixSession session = historyOwners.stream()
-                .filter(owner -> owner.hasName(member, senderCompId, targetCompId))
+                .filter(owner -> owner.hasName(userId, senderCompId, targetCompId))
                 .findAny()
                 .orElse(null);
         if (session == null) {
-            session = new FixSession(--lastClientId, member, senderCompId, targetCompId, pools);
+            session = new FixSession(--lastClientId, userId, senderCompId, targetCompId, pools);
             session.raiseResendCutoff(resendCutoffTimesUs.getOrDefault(member, FixSession.NO_TIME));
         } else {
             historyOwners.remove(session);
@@ -260,7 +270,7 @@ public final class SessionTable {
         setConnection(session, session.connectionId);
     }
 
-    private boolean removeIdleSession(int member) {
+    private boolean removeIdleSession(int member, Predicate<FixSession> isCandidate) {
         long replacedCount = historyOwners.stream()
                 .filter(owner -> owner.member == member && isReplaced(owner) && hasHistory(owner))
                 .count();
@@ -268,7 +278,7 @@ public final class SessionTable {
             return false;
         }
         Optional<FixSession> idleSession = getSessions(member).stream()
-                .filter(this::isReplaceable)
+                .filter(isCandidate)
                 .min(Comparator.comparingLong(session -> session.lastReceiveTimeNs));
         idleSession.ifPresent(session -> {
             evictRetiredIds(session, session.orders.getRetiredIdCount());
@@ -318,10 +328,11 @@ public final class SessionTable {
     /** A session that has or may get undelivered fills stays until it has been absent for a whole trading day. */
     private boolean isReplaceable(FixSession session) {
         boolean awaitsFills = session.isDropCopy || session.delivery.lastFillSeqNum > session.delivery.confirmedSeqNum;
-        return !session.isConnected()
-                && session.orders.getLiveOrderCount() == 0
-                && session.massCancels.isEmpty()
-                && (!awaitsFills || session.lastReceiveTradingDay + 1 < archive.getTradingDay());
+        return isIdle(session) && (!awaitsFills || session.lastReceiveTradingDay + 1 < archive.getTradingDay());
+    }
+
+    private static boolean isIdle(FixSession session) {
+        return !session.isConnected() && session.orders.getLiveOrderCount() == 0 && session.massCancels.isEmpty();
     }
 
     private static int countConfirmedRecentBytes(FixSession session) {

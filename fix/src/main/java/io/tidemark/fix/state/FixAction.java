@@ -29,7 +29,7 @@ public sealed interface FixAction {
     }
 
     /** Its result goes to {@code FixAcceptor.onMassCancelResult}. {@code side} is {@code NULL_VAL} for both sides. */
-    record CancelOrders(long clientId, long requestId, int member, int account, int contract, Side side)
+    record CancelOrders(long clientId, long requestId, int userId, int account, int contract, Side side)
             implements FixAction {
         /** The account or contract that selects all. */
         public static final int ALL = -1;

@@ -2,6 +2,7 @@ package io.tidemark.fix.state;
 
 import io.tidemark.fix.store.MessageStore;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.base.UserIds;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -16,6 +17,8 @@ public final class FixSession {
     public record MassCancel(String clOrdId, String routing, char type) {}
 
     public final long clientId;
+    public final int userId;
+
     public final int member;
 
     // As the client sends them.
@@ -65,17 +68,18 @@ public final class FixSession {
     /** Whether a snapshot of version 2 may lack some of today's {@code ClOrdID}s. */
     public boolean hasUnknownHistory;
 
-    public FixSession(long clientId, int member, String senderCompId, String targetCompId, SessionPools pools) {
+    public FixSession(long clientId, int userId, String senderCompId, String targetCompId, SessionPools pools) {
         this.clientId = clientId;
-        this.member = member;
+        this.userId = userId;
+        member = UserIds.getMember(userId);
         this.senderCompId = senderCompId;
         this.targetCompId = targetCompId;
         store = new MessageStore(pools.chunks);
         orders = new SessionOrders(pools);
     }
 
-    public boolean hasName(int member, String senderCompId, String targetCompId) {
-        return this.member == member
+    public boolean hasName(int userId, String senderCompId, String targetCompId) {
+        return this.userId == userId
                 && this.senderCompId.equals(senderCompId)
                 && this.targetCompId.equals(targetCompId);
     }
@@ -104,7 +108,7 @@ public final class FixSession {
 
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeLong(clientId);
-        output.writeInt(member);
+        output.writeInt(userId);
         output.writeUTF(senderCompId);
         output.writeUTF(targetCompId);
         inbound.writeSnapshot(output);

@@ -1,5 +1,6 @@
 package io.tidemark.fix.state;
 
+import io.tidemark.protocol.user.UserStore;
 import io.tidemark.reference.ReferenceData;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ public interface GatewayLookup {
     }
 
     ReferenceData getReferenceData();
+
+    UserStore getUsers();
 
     /** During an event, returns the state that includes the event. */
     @Nullable

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fix.message.FixLimits;
 import io.tidemark.fix.state.FixSession;
 import io.tidemark.fix.store.StoredMessage;
+import io.tidemark.protocol.user.UserStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
@@ -29,8 +30,8 @@ class SessionTableTest {
 
     @Test
     void messagesBehindGapsShareOneLimitThatSparesAQuietSession() {
-        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
-        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK");
+        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK", new UserStore());
+        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK", new UserStore());
         quiet.inbound.addWaitingMessage(2, new byte[100]);
 
         for (int seqNum = 2; seqNum < 2_000; seqNum++) {
@@ -44,8 +45,8 @@ class SessionTableTest {
 
     @Test
     void fillsShareOneLimitThatSparesAQuietSession() {
-        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
-        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK");
+        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK", new UserStore());
+        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK", new UserStore());
         var fill =
                 ByteBuffer.wrap(("37=1\u0001150=F\u000158=" + "x".repeat(1_000)).getBytes(StandardCharsets.US_ASCII));
         quiet.store.append('8', 0, fill);
@@ -69,7 +70,7 @@ class SessionTableTest {
 
     private boolean tryLogOn(int member) {
         long connectionId = ++connectionCount;
-        FixSession session = table.findOrCreate(member, "SENDER" + connectionId, "TIDEMARK");
+        FixSession session = table.findOrCreate(member, "SENDER" + connectionId, "TIDEMARK", new UserStore());
         if (session != null) {
             table.setConnection(session, connectionId);
         }

@@ -4,13 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fix.message.FixLimits;
 import io.tidemark.fix.session.SessionTable;
+import io.tidemark.protocol.user.UserStore;
 import org.junit.jupiter.api.Test;
 
 class ClOrdIdArchiveTest {
     private final SessionTable table = new SessionTable();
     private final ClOrdIdArchive archive = table.archive;
-    private final FixSession busy = table.findOrCreate(0, "BUSY", "TIDEMARK");
-    private final FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
+    private final FixSession busy = table.findOrCreate(0, "BUSY", "TIDEMARK", new UserStore());
+    private final FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK", new UserStore());
 
     @Test
     void sessionBeyondTheLimitMayUseOnlyHigherCountersUntilTheNextDay() {

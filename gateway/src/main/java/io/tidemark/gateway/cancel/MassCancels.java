@@ -12,6 +12,7 @@ import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.Request;
+import io.tidemark.protocol.user.AccountSet;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -74,18 +75,22 @@ public final class MassCancels {
 
     /**
      * Returns the result, or null if the {@link MassCancelConfirmations} will supply it. With {@code OVERLOADED} the orders
-     * are being cancelled, but no confirmation follows. The selection is that of {@link CancelOrders}.
+     * are being cancelled, but no confirmation follows. The selection is that of {@link CancelOrders}, within the accounts of {@code userId}.
      */
     public @Nullable Reason cancelOrders(
             long clientId,
             long requestId,
+            int userId,
             int memberIndex,
             int selectedAccount,
             int selectedContract,
             Side selectedSide) {
         GatewayMember member = accounts.findMember(memberIndex);
         AccountState account = accounts.findAccount(selectedAccount);
-        if (selectedAccount != CancelOrders.ALL && (account == null || account.member != member)) {
+        if (selectedAccount != CancelOrders.ALL
+                && (account == null
+                        || account.member != member
+                        || !settings.getUsers().hasAccount(userId, selectedAccount))) {
             return Reason.UNKNOWN_ACCOUNT;
         }
         if (selectedContract != CancelOrders.ALL && !contracts.isKnown(selectedContract)) {
@@ -100,13 +105,16 @@ public final class MassCancels {
                 OrderSelection.ALL,
                 selectedContract == CancelOrders.ALL ? OrderSelection.ALL : selectedContract,
                 selectedSide);
-        List<AccountState> candidates = account == null ? member.accounts : List.of(account);
-        int orderCount = account == null ? member.orderCount : account.orderCount;
-        BitSet engineGroups = tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED);
-        if (engineGroups == null) {
-            engineGroups = cancelInSteps(selection, Reason.CANCEL_REQUESTED, /* canSend= */ tryCharge(member));
+        AccountSet userAccounts = settings.getUsers().findAccounts(userId);
+        BitSet engineGroups;
+        if (account != null) {
+            engineGroups = cancelSelection(selection, member, List.of(account), account.orderCount);
+        } else if (userAccounts == null) {
+            engineGroups = cancelSelection(selection, member, member.accounts, member.orderCount);
+        } else {
+            engineGroups = cancelEachAccount(selection, member, userAccounts);
         }
-        rejectParkedRequests(selection, Reason.CANCEL_REQUESTED);
+        rejectParkedRequests(selection, userAccounts, Reason.CANCEL_REQUESTED);
         if (engineGroups != null && engineGroups.isEmpty()) {
             return Reason.NONE;
         }
@@ -131,7 +139,44 @@ public final class MassCancels {
         if (tryCancelAtOnce(selection, candidates, orderCount, Reason.KILL_SWITCH) == null) {
             cancelInSteps(selection, Reason.KILL_SWITCH, /* canSend= */ true);
         }
-        rejectParkedRequests(selection, Reason.KILL_SWITCH);
+        rejectParkedRequests(selection, /* userAccounts= */ null, Reason.KILL_SWITCH);
+    }
+
+    /** Returns the groups of the engines to await, or null if the {@link CancelScan} takes the selection. */
+    private @Nullable BitSet cancelSelection(
+            OrderSelection selection, GatewayMember member, List<AccountState> candidates, int orderCount) {
+        BitSet engineGroups = tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED);
+        return engineGroups != null
+                ? engineGroups
+                : cancelInSteps(selection, Reason.CANCEL_REQUESTED, /* canSend= */ tryCharge(member));
+    }
+
+    /** Like {@link #cancelSelection}, for the part of the member's {@code selection} that is in {@code userAccounts}. */
+    private @Nullable BitSet cancelEachAccount(
+            OrderSelection selection, GatewayMember member, AccountSet userAccounts) {
+        var allEngineGroups = new BitSet();
+        boolean awaitsScan = false;
+        for (AccountState account : member.accounts) {
+            if (account.orderCount > 0 && userAccounts.containsAccount(account.index)) {
+
+                BitSet engineGroups = cancelSelection(
+                        selection.narrowToAccount(account.index), member, List.of(account), account.orderCount);
+                if (engineGroups == null) {
+                    awaitsScan = true;
+                } else {
+                    allEngineGroups.or(engineGroups);
+                }
+            }
+        }
+        if (awaitsScan) {
+            // The scan awaits the engines of the orders that it selects, which must include those that are being
+            // cancelled already.
+            member.accounts.stream()
+                    .filter(account -> account.orderCount > 0 && userAccounts.containsAccount(account.index))
+                    .forEach(account ->
+                            scan.addSelection(selection.narrowToAccount(account.index), Reason.CANCEL_REQUESTED));
+        }
+        return awaitsScan ? null : allEngineGroups;
     }
 
     /** Returns the groups of the engines that have the selected orders, or null if there are too many orders. */
@@ -170,9 +215,10 @@ public final class MassCancels {
     }
 
     /** Follows the cancels, so that a parked replace that resumes meanwhile takes no credit for a cancelled order. */
-    private void rejectParkedRequests(OrderSelection selection, Reason reason) {
+    private void rejectParkedRequests(OrderSelection selection, @Nullable AccountSet userAccounts, Reason reason) {
         parkedRequests.rejectMatchingRequests(
-                account -> selection.includesAccount(settings.getReferenceData(), account.index),
+                account -> selection.includesAccount(settings.getReferenceData(), account.index)
+                        && (userAccounts == null || userAccounts.containsAccount(account.index)),
                 (account, request) -> includesRequest(selection, account, request),
                 reason);
     }

@@ -22,9 +22,9 @@ import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.admin.Page;
-import io.tidemark.protocol.admin.TokenRegistry;
 import io.tidemark.protocol.admin.WorkingLots;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.UserStore;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.reference.settings.ExchangeSettings;
@@ -176,13 +176,8 @@ public final class GatewayReader implements GroupView.GatewayView {
     }
 
     @Override
-    public @Nullable String findTokenHash(String member) {
-        return settings.findTokenHash(member);
-    }
-
-    @Override
-    public TokenRegistry getTokenRegistry() {
-        return settings.getTokenRegistry();
+    public UserStore getUsers() {
+        return settings.getUsers();
     }
 
     @Override
@@ -223,9 +218,9 @@ public final class GatewayReader implements GroupView.GatewayView {
     }
 
     @Override
-    public Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query) {
+    public Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query, IntPredicate accountFilter) {
         int member = settings.getReferenceData().requireMember(query.member());
-        IntPredicate isSelected = createAccountFilter(member, query.account());
+        IntPredicate isSelected = createAccountFilter(member, query.account(), accountFilter);
         Page.Cursor start = query.start();
         // Ids compare as unsigned, so the negative ones of FIX orders come after Cursor.START.
         List<Order> selection = streamAccounts(member)
@@ -246,10 +241,11 @@ public final class GatewayReader implements GroupView.GatewayView {
     }
 
     @Override
-    public Page<GatewayQuery.AccountPosition> listPositions(GatewayQuery.ListPositions query) {
+    public Page<GatewayQuery.AccountPosition> listPositions(
+            GatewayQuery.ListPositions query, IntPredicate accountFilter) {
         ReferenceData referenceData = settings.getReferenceData();
         int member = referenceData.requireMember(query.member());
-        IntPredicate isSelected = createAccountFilter(member, query.account());
+        IntPredicate isSelected = createAccountFilter(member, query.account(), accountFilter);
         PositionStore store = positions.getHeldLots();
         List<GatewayQuery.AccountPosition> rows = new ArrayList<>();
         for (int account : IntStream.of(listAccounts(member)).filter(isSelected).toArray()) {
@@ -278,13 +274,15 @@ public final class GatewayReader implements GroupView.GatewayView {
     }
 
     /** An account of another member gets the same error as an unknown one, so a query does not reveal its name. */
-    private IntPredicate createAccountFilter(int member, @Nullable String accountName) {
+    private IntPredicate createAccountFilter(int member, @Nullable String accountName, IntPredicate accountFilter) {
         if (accountName == null) {
-            return account -> true;
+            return accountFilter;
         }
         ReferenceData referenceData = settings.getReferenceData();
         int selectedAccount = referenceData.findAccount(accountName);
-        if (selectedAccount == ReferenceData.NOT_FOUND || referenceData.getAccountMember(selectedAccount) != member) {
+        if (selectedAccount == ReferenceData.NOT_FOUND
+                || referenceData.getAccountMember(selectedAccount) != member
+                || !accountFilter.test(selectedAccount)) {
             throw new InvalidInputException("unknown account " + Decimals.quote(accountName));
         }
         return account -> account == selectedAccount;

@@ -6,6 +6,7 @@ import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
 import io.tidemark.control.ParsedCommand;
 import io.tidemark.control.RecentDecisions;
+import io.tidemark.control.user.KillSwitchPlanner;
 import io.tidemark.ledger.lease.GrantedLeases;
 import io.tidemark.ledger.settlement.NegativeBalances;
 import io.tidemark.ledger.settlement.SettlementReview;
@@ -13,6 +14,7 @@ import io.tidemark.ledger.state.Shard;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.CommandKeys;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Snapshots;
@@ -44,6 +46,9 @@ public final class ChangeAuthority {
 
     /** The key of a rollout that no command has started. */
     private static final String NO_KEY = "";
+
+    /** The same for the commands of each member's users, which do not count toward the operators' limit. */
+    static final int MAX_MEMBER_ROLLOUT_COUNT = 100;
 
     private static final long PROBE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
@@ -116,6 +121,8 @@ public final class ChangeAuthority {
                     new ProbedSettlement(changeCount, shard.getNowNs() + PROBE_TIMEOUT_NS, request.command());
         } else if (plan != null) {
             decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
+            changeLog.addRemark(
+                    request.key(), new KillSwitchPlanner(shard.settings).describeRemainingBlock(request.command()));
             startRollout(request.key(), plan);
         }
     }
@@ -259,7 +266,7 @@ public final class ChangeAuthority {
     private @Nullable ChangePlan planOrReject(String key, Supplier<ChangePlan> planSupplier) {
         try {
             ChangePlan plan = planSupplier.get();
-            checkConflicts(plan);
+            checkConflicts(plan, CommandKeys.findMember(key));
             return plan;
         } catch (InvalidInputException error) {
             changeLog.finishCommand(key, Change.Status.REJECTED, String.valueOf(error.getMessage()));
@@ -324,7 +331,7 @@ public final class ChangeAuthority {
         }
     }
 
-    private void checkConflicts(ChangePlan plan) {
+    private void checkConflicts(ChangePlan plan, @Nullable String senderMember) {
         ChangePlan.Kind kind = plan.kind();
         var subjects = new ChangeSubjects(plan, shard.getReferenceData());
         boolean isSettling = probedSettlement != null
@@ -340,11 +347,14 @@ public final class ChangeAuthority {
         if (kind == ChangePlan.Kind.POSITION) {
             corrections.checkPlan(plan);
         }
+
+        int maxCount = senderMember == null ? MAX_ROLLOUT_COUNT : MAX_MEMBER_ROLLOUT_COUNT;
         if (streamRollouts(kind)
                         .filter(rollout -> rollout.subjects.isHalt() == subjects.isHalt())
+                        .filter(rollout -> Objects.equals(CommandKeys.findMember(rollout.key), senderMember))
                         .count()
-                >= MAX_ROLLOUT_COUNT) {
-            throw new InvalidInputException(MAX_ROLLOUT_COUNT + " changes are in progress, which is the maximum");
+                >= maxCount) {
+            throw new InvalidInputException(maxCount + " changes are in progress, which is the maximum");
         }
     }
 

@@ -8,6 +8,7 @@ import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.CommandKeys;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -52,6 +54,7 @@ public final class ChangeLog {
     private final Deque<String> markKeys = new ArrayDeque<>();
 
     private final Deque<String> otherKeys = new ArrayDeque<>();
+    private final MemberCommandKeys memberKeys = new MemberCommandKeys();
     private final Deque<Long> transferTimes = new ArrayDeque<>();
     private final NavigableMap<Long, MarkRecord> marksByTime = new TreeMap<>();
     private final Deque<Long> markTimes = new ArrayDeque<>();
@@ -91,6 +94,11 @@ public final class ChangeLog {
         String key = command.request.key();
         long timeUs = addChange(command.actor, key, description, Change.Status.IN_PROGRESS, "");
         commandsByKey.put(key, new CommandRecord(timeUs, command.getChecksum()));
+        String member = CommandKeys.findMember(key);
+        if (member != null) {
+            Optional.ofNullable(memberKeys.addKey(member, key)).ifPresent(this::removeCommand);
+            return;
+        }
         Command type = command.request.command();
         Deque<String> keys = type instanceof Command.SetMark
                         || type instanceof Command.SetProductMark
@@ -99,9 +107,24 @@ public final class ChangeLog {
                 : otherKeys;
         keys.addLast(key);
         if (keys.size() > MAX_RECORD_COUNT) {
-            changesByTime.remove(Objects.requireNonNull(commandsByKey.remove(keys.removeFirst()))
-                    .timeUs());
+            removeCommand(keys.removeFirst());
         }
+    }
+
+    private void removeCommand(String key) {
+        changesByTime.remove(Objects.requireNonNull(commandsByKey.remove(key)).timeUs());
+    }
+
+    /** Like {@link #listChanges}, for the commands of the users of {@code member}. */
+    public List<Change> listMemberChanges(String member, long beforeTimeUs, int maxCount) {
+        return memberKeys
+                .streamKeys(member)
+                .map(key -> Objects.requireNonNull(commandsByKey.get(key)).timeUs())
+                .filter(timeUs -> timeUs < beforeTimeUs)
+                .sorted(Comparator.reverseOrder())
+                .limit(maxCount)
+                .map(timeUs -> Objects.requireNonNull(changesByTime.get(timeUs)))
+                .toList();
     }
 
     void finishCommand(String key, Change.Status status, String detail) {
@@ -199,7 +222,14 @@ public final class ChangeLog {
                 () -> putMark(input.readLong(), new MarkRecord(input.readUTF(), input.readInt(), input.readLong())));
         lastTimeUs = input.readLong();
         Snapshots.readEach(input, () -> markKeys.addLast(input.readUTF()));
-        otherKeys.addAll(commandsByKey.keySet());
+        for (String key : commandsByKey.keySet()) {
+            String member = CommandKeys.findMember(key);
+            if (member == null) {
+                otherKeys.addLast(key);
+            } else {
+                memberKeys.addKey(member, key);
+            }
+        }
         otherKeys.removeAll(Set.copyOf(markKeys));
     }
 

@@ -27,6 +27,10 @@ import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.TokenStatusDecoder;
+import io.tidemark.protocol.wire.UserRemovalDecoder;
+import io.tidemark.protocol.wire.UserUpdateDecoder;
+import io.tidemark.protocol.wire.UsersImportedDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.settings.ExchangeSettings;
@@ -102,7 +106,11 @@ public final class ChangeReceiver {
             case ConfirmMarksDecoder.TEMPLATE_ID -> {
                 // The engines' confirmations have its effect.
             }
-            case MemberTokenDecoder.TEMPLATE_ID -> shard.settings.applyMemberToken(buffer, offset);
+            case MemberTokenDecoder.TEMPLATE_ID,
+                    TokenStatusDecoder.TEMPLATE_ID,
+                    UserUpdateDecoder.TEMPLATE_ID,
+                    UserRemovalDecoder.TEMPLATE_ID,
+                    UsersImportedDecoder.TEMPLATE_ID -> shard.settings.applyUserMessage(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 // Only gateways keep the exemptions.

@@ -100,14 +100,15 @@ final class Rollout {
     }
 
     /**
-     * A lost gateway is not awaited: the change waits in its channel, and the outcome says so. A replaced token is the exception,
+     * A lost gateway is not awaited: the change waits in its channel, and the outcome says so. A change of a user is the exception,
      * because that gateway still serves its queries and cancels.
      */
     boolean isComplete(GroupLayout layout, GrantedLeases leases) {
         return areAllStagesStarted()
                 && incompleteGroups.stream()
-                        .allMatch(group ->
-                                !plan.replacesToken() && layout.getRole(group) == Role.GATEWAY && leases.isLost(group));
+                        .allMatch(group -> !plan.mayRevokeAccess()
+                                && layout.getRole(group) == Role.GATEWAY
+                                && leases.isLost(group));
     }
 
     String describeProgress(GroupLayout layout) {

@@ -101,11 +101,12 @@ class OperatorCommandTest {
         exchange.executeTrade("N1499", "X2", Side.SELL, 1, "100");
 
         assertThat(exchange.getFunds("NEW").collected()).isEqualTo(100_00);
-        assertThat(cluster.getGateway(1).getView().findTokenHash("NEW")).isEqualTo(TOKEN_HASH);
-        Page<ExchangeInfo.AccountInfo> firstPage =
-                cluster.getLedger(1).listAccounts(new LedgerRequest.ListAccounts("NEW", Page.Cursor.START));
+        assertThat(cluster.getGateway(1).getView().getUsers().findByTokenHash(TOKEN_HASH))
+                .hasToString("member NEW");
+        Page<ExchangeInfo.AccountInfo> firstPage = cluster.getLedger(1)
+                .listAccounts(new LedgerRequest.ListAccounts("NEW", Page.Cursor.START), account -> true);
         assertThat(cluster.getLedger(1)
-                        .listAccounts(new LedgerRequest.ListAccounts("NEW", firstPage.next()))
+                        .listAccounts(new LedgerRequest.ListAccounts("NEW", firstPage.next()), account -> true)
                         .rows())
                 .hasSize(500);
     }
@@ -139,7 +140,7 @@ class OperatorCommandTest {
                 .map(exchange::getStatus)
                 .containsExactly("cancelled kill_switch", "cancelled kill_switch", "accepted");
         assertThat(cluster.getLedger(0).listKillSwitches())
-                .containsExactly(new ExchangeInfo.KillSwitchInfo(Scope.GROUP, "G"));
+                .containsExactly(new ExchangeInfo.KillSwitchInfo(Scope.GROUP, "G", /* owner= */ null));
         assertThat(placeOrder("L", 1)).isEqualTo("rejected kill_switch");
         executeToCompletion(new Command.SetKillSwitch(Scope.GROUP, "G", false));
         assertThat(placeOrder("L", 1)).isEqualTo("accepted");

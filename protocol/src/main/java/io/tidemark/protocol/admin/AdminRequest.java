@@ -2,7 +2,6 @@ package io.tidemark.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.wire.UserRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A request to a group's leader, with a result of type {@code R}. A node serves every request in the same way:
  *
  * <ol>
- *   <li>It checks {@link #isAllowedFor} and {@link #isServedBy}.
+ *   <li>It checks the user's permission and {@link #isServedBy}.
  *   <li>For a {@link LedgerRequest.Submit} or a {@link CancelRequest.CancelAll} only, it appends a command to the log.
  *   <li>It waits for a read barrier, then calls {@link #readResult} on the event-loop thread. Results are immutable, so
  *       any thread may encode them.
@@ -33,10 +32,6 @@ public sealed interface AdminRequest<R>
                 GatewayQuery,
                 LedgerRequest {
     boolean isServedBy(Role role);
-
-    default boolean isAllowedFor(Principal principal) {
-        return principal.role() != UserRole.MEMBER;
-    }
 
     /** Reads the result, or throws an {@code InvalidInputException} that names the bad field. Changes no state. */
     R readResult(GroupView view);
@@ -72,11 +67,6 @@ public sealed interface AdminRequest<R>
         @Override
         public boolean isServedBy(Role role) {
             return role != Role.LEDGER;
-        }
-
-        @Override
-        public boolean isAllowedFor(Principal principal) {
-            return principal.canRead(member);
         }
 
         @Override
@@ -136,11 +126,6 @@ public sealed interface AdminRequest<R>
         @Override
         public boolean isServedBy(Role role) {
             return role == Role.ENGINE;
-        }
-
-        @Override
-        public boolean isAllowedFor(Principal principal) {
-            return true;
         }
 
         @Override

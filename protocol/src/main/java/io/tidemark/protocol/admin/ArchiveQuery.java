@@ -24,11 +24,6 @@ public sealed interface ArchiveQuery<T> extends AdminRequest<ArchivePage<T>> {
     }
 
     @Override
-    default boolean isAllowedFor(Principal principal) {
-        return principal.canRead(selection().member());
-    }
-
-    @Override
     default ArchivePage<T> readResult(GroupView view) {
         throw new UnsupportedOperationException("the archive is on a node's disk, not in a GroupView");
     }

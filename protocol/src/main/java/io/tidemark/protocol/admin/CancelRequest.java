@@ -2,7 +2,6 @@ package io.tidemark.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.Role;
-import io.tidemark.protocol.wire.UserRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,11 +51,6 @@ public sealed interface CancelRequest extends AdminRequest<List<Integer>> {
     @Override
     default boolean isServedBy(Role role) {
         return role == Role.ENGINE;
-    }
-
-    @Override
-    default boolean isAllowedFor(Principal principal) {
-        return principal.role() != UserRole.READ_ONLY && principal.canRead(member());
     }
 
     @Override

@@ -16,6 +16,10 @@ public record Change(long timeUs, String actor, String key, String description, 
         REJECTED
     }
 
+    public Change withKey(String newKey) {
+        return new Change(timeUs, actor, newKey, description, status, detail);
+    }
+
     public Change withStatus(Status newStatus, String newDetail) {
         return new Change(timeUs, actor, key, description, newStatus, newDetail);
     }

@@ -9,11 +9,12 @@ import io.tidemark.protocol.admin.FixedPoint.Rate;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.user.AccessRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An operator's change to the running exchange. An optional flag is null unless it is true, and JSON omits it then, so that
+ * A change to the running exchange. Only operators may send one, unless it is {@link MemberScoped}. An optional flag is null unless it is true, and JSON omits it then, so that
  * equal commands have equal JSON in every release.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
@@ -153,7 +154,46 @@ public sealed interface Command {
     record AddMember(String member, String tokenHash) implements Command {}
 
     /** Replaces a member's token for later logons. */
-    record SetMemberToken(String member, String tokenHash) implements Command {}
+    record SetMemberToken(String member, String tokenHash) implements Command, MemberScoped {}
+
+    /**
+     * Adds a user to {@code member}, or to the exchange if that is null.
+     *
+     * @param accounts limits a trader or a viewer. Null stands for all of the member's accounts, later ones too
+     */
+    record AddUser(
+            @Nullable String member,
+            String user,
+            AccessRole role,
+            @Nullable List<String> accounts,
+            String tokenHash) implements Command, MemberScoped {}
+
+    /** Changes what is not null. {@code accounts} replaces the user's list, and {@code allAccounts} removes it. */
+    record ChangeUser(
+            @Nullable String member,
+            String user,
+            @Nullable AccessRole role,
+            @Nullable List<String> accounts,
+            @JsonInclude(Include.NON_NULL) @Nullable Boolean allAccounts)
+            implements Command, MemberScoped {
+        public ChangeUser {
+            allAccounts = normalizeFlag(allAccounts);
+        }
+    }
+
+    record SetUserToken(@Nullable String member, String user, String tokenHash) implements Command, MemberScoped {}
+
+    /** Revokes the user's token. Its orders stay, unless their session cancels on disconnect. */
+    record RemoveUser(@Nullable String member, String user) implements Command, MemberScoped {}
+
+    /**
+     * Only shard 0's leader sends this. It revokes {@code revokedHashes}, and adds {@code users} if {@code fileRevision} exceeds that of all
+     * earlier imports.
+     */
+    record ImportUsers(int fileRevision, List<FileUser> users, List<String> revokedHashes) implements Command {}
+
+    /** An entry of the credentials file: an operator, a read-only user or a member. */
+    record FileUser(String name, AccessRole role, String tokenHash) {}
 
     /** Adds all of {@code accounts}, or none. */
     record AddAccounts(List<NewAccount> accounts) implements Command {
@@ -164,6 +204,10 @@ public sealed interface Command {
 
     /** While engaged, the party's new orders and replaces are rejected, and its live orders are cancelled. */
     record SetKillSwitch(Scope scope, String id, boolean engaged) implements Command {}
+
+    /** The member's own kill switch of {@code account}, or of all its accounts if that is null. It is independent of the exchange's. */
+    record SetMemberKillSwitch(String member, @Nullable String account, boolean engaged)
+            implements Command, MemberScoped {}
 
     /** While exempt, and until the next settlement at most, the member's closes need no funds. */
     record SetCloseExemption(String member, boolean exempt) implements Command {}

@@ -1,10 +1,12 @@
 package io.tidemark.protocol.admin;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.admin.FixedPoint.Rate;
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The current reference data that every member may see. A product's or a contract's index is its list position.
@@ -97,7 +99,13 @@ public record ExchangeInfo(
         }
     }
 
-    public record KillSwitchInfo(Scope scope, String id) {}
+    /** {@code owner} is the member whose own kill switch this is, or null for the exchange's. */
+    public record KillSwitchInfo(
+            Scope scope,
+            String id,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String owner) {}
 
     public record MemberLocation(int shard, List<Integer> gateways) {}
 }

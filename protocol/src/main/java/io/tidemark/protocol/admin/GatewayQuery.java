@@ -18,11 +18,6 @@ public sealed interface GatewayQuery<R> extends AdminRequest<R> {
         return role == Role.GATEWAY;
     }
 
-    @Override
-    default boolean isAllowedFor(Principal principal) {
-        return principal.canRead(member());
-    }
-
     /** Lists live orders by account index and order id. A null {@code account} selects all of the member's. */
     record ListOrders(String member, @Nullable String account, Page.Cursor start)
             implements GatewayQuery<Page<OpenOrder>> {

@@ -1,6 +1,8 @@
 package io.tidemark.protocol.admin;
 
+import io.tidemark.protocol.user.UserStore;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,11 +12,7 @@ import org.jspecify.annotations.Nullable;
 public interface GroupView {
     Counters getCounters();
 
-    /** Returns the token hash that a command set for {@code member}. It replaces the one in the configuration. */
-    @Nullable
-    String findTokenHash(String member);
-
-    TokenRegistry getTokenRegistry();
+    UserStore getUsers();
 
     /** A gateway or an engine. */
     interface HolderView extends GroupView {
@@ -30,9 +28,18 @@ public interface GroupView {
 
         List<CreditChecks> listCreditChecks();
 
-        Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query);
+        default Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query) {
+            return listOrders(query, account -> true);
+        }
 
-        Page<GatewayQuery.AccountPosition> listPositions(GatewayQuery.ListPositions query);
+        /** An account that fails {@code accountFilter} counts as unknown. */
+        Page<GatewayQuery.OpenOrder> listOrders(GatewayQuery.ListOrders query, IntPredicate accountFilter);
+
+        default Page<GatewayQuery.AccountPosition> listPositions(GatewayQuery.ListPositions query) {
+            return listPositions(query, account -> true);
+        }
+
+        Page<GatewayQuery.AccountPosition> listPositions(GatewayQuery.ListPositions query, IntPredicate accountFilter);
     }
 
     interface EngineView extends HolderView {
@@ -59,9 +66,14 @@ public interface GroupView {
 
         List<Change> listChanges(LedgerRequest.ListChanges query);
 
+        /** Lists only the commands that the users of {@code member} have sent. */
+        List<Change> listMemberChanges(String member, LedgerRequest.ListChanges query);
+
         Page<LedgerFunds> listFunds(LedgerRequest.ListFunds query);
 
-        Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query);
+        Page<ExchangeInfo.AccountInfo> listAccounts(LedgerRequest.ListAccounts query, IntPredicate accountFilter);
+
+        Page<UserInfo> listUsers(LedgerRequest.ListUsers query);
 
         Page<LedgerLimit> listLimits(LedgerRequest.ListLimits query);
 

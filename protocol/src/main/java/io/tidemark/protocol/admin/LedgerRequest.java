@@ -2,11 +2,8 @@ package io.tidemark.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
-import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.GroupView.LedgerView;
-import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.protocol.wire.UserRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +28,6 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
     sealed interface MemberQuery<R> extends LedgerRequest<R> {
         @Nullable
         String member();
-
-        @Override
-        default boolean isAllowedFor(Principal principal) {
-            return principal.canRead(member());
-        }
     }
 
     /**
@@ -61,15 +53,7 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
 
         public Submit {
-            if (!key.matches("[!-~]{1,128}")) {
-                throw new InvalidInputException(
-                        "key " + Decimals.quote(key) + " must have 1 to 128 printable ASCII characters");
-            }
-        }
-
-        @Override
-        public boolean isAllowedFor(Principal principal) {
-            return principal.role() == UserRole.OPERATOR;
+            CommandKeys.checkLoggedKey(key);
         }
 
         @Override
@@ -125,7 +109,7 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
             implements MemberQuery<Page<ExchangeInfo.AccountInfo>> {
         @Override
         public Page<ExchangeInfo.AccountInfo> readFrom(LedgerView ledger) {
-            return ledger.listAccounts(this);
+            return ledger.listAccounts(this, account -> true);
         }
     }
 
@@ -188,17 +172,20 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
 
     record GetExchange() implements LedgerRequest<ExchangeInfo> {
         @Override
-        public boolean isAllowedFor(Principal principal) {
-            return true;
-        }
-
-        @Override
         public ExchangeInfo readFrom(LedgerView ledger) {
             return ledger.getExchange();
         }
     }
 
-    /** Lists the kill switches that are engaged. */
+    /** Lists the users of {@code member}, or all users if it is null. */
+    record ListUsers(@Nullable String member, Page.Cursor start) implements MemberQuery<Page<UserInfo>> {
+        @Override
+        public Page<UserInfo> readFrom(LedgerView ledger) {
+            return ledger.listUsers(this);
+        }
+    }
+
+    /** Lists the kill switches that are engaged. A member's user gets those that block one of the member's accounts. */
     record ListKillSwitches() implements LedgerRequest<List<ExchangeInfo.KillSwitchInfo>> {
         @Override
         public List<ExchangeInfo.KillSwitchInfo> readFrom(LedgerView ledger) {
@@ -226,10 +213,6 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
 
     /** Lists the spreads by priority. */
     record ListSpreads(Page.Cursor start) implements LedgerRequest<Page<ExchangeInfo.SpreadInfo>> {
-        @Override
-        public boolean isAllowedFor(Principal principal) {
-            return true;
-        }
 
         @Override
         public Page<ExchangeInfo.SpreadInfo> readFrom(LedgerView ledger) {

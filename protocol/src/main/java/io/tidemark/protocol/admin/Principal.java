@@ -1,18 +1,20 @@
 package io.tidemark.protocol.admin;
 
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.UserRole;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An authenticated party.
- *
- * @param name the member's name for {@link UserRole#MEMBER}, otherwise the user name that the change log records
+ * The party to which a connection's budgets and limits are charged. All users of a member share one, so that more users get no larger
+ * share of a node. Its risk users share a second one, so that its traders cannot delay a kill switch. It grants no access.
  */
 public record Principal(String name, UserRole role) {
-    /** Returns whether it may read the data of {@code member}, or of all members if that is null. */
-    public boolean canRead(@Nullable String member) {
-        return role != UserRole.MEMBER || name.equals(member);
+    public static Principal createFor(User user) {
+        String name = user.member() == null ? user.name() : user.member();
+        return new Principal(
+                user.role() == AccessRole.RISK ? name + "/risk" : name,
+                user.role().getWireRole());
     }
 
     /** Returns text such as {@code operator admin}, for messages. */

@@ -13,13 +13,11 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
-import io.tidemark.protocol.wire.UserRole;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,9 +25,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdminCodecTest {
-    private static final Principal MEMBER = new Principal("M1", UserRole.MEMBER);
-    private static final Principal READER = new Principal("auditor", UserRole.READ_ONLY);
-    private static final Principal OPERATOR = new Principal("operator", UserRole.OPERATOR);
 
     @Test
     void resultShowsMoneyAsDecimalStringsAndParsesToItsDeclaredType() {
@@ -115,19 +110,6 @@ class AdminCodecTest {
                 .hasMessageContaining(expectedMessage);
     }
 
-    @Test
-    void memberReadsOnlyItsOwnDataAndOnlyAnOperatorSubmits() {
-        assertThat(listAllowed(new LedgerRequest.ListFunds("M1", Page.Cursor.START)))
-                .containsExactly(MEMBER, READER, OPERATOR);
-        assertThat(listAllowed(new LedgerRequest.ListFunds(null, Page.Cursor.START)))
-                .containsExactly(READER, OPERATOR);
-        assertThat(listAllowed(new GatewayQuery.ListOrders("M2", null, Page.Cursor.START)))
-                .containsExactly(READER, OPERATOR);
-        assertThat(listAllowed(new AdminRequest.GetHeldFunds("M2"))).containsExactly(READER, OPERATOR);
-        assertThat(listAllowed(new LedgerRequest.ListChanges(0, 1))).containsExactly(READER, OPERATOR);
-        assertThat(listAllowed(createSettlement(0))).containsExactly(OPERATOR);
-    }
-
     /** A logged command that cannot be decoded would stop every replica of shard 0. */
     @ParameterizedTest
     @ValueSource(
@@ -143,10 +125,6 @@ class AdminCodecTest {
 
         assertThat(logged.actor()).isEqualTo("admin");
         assertThat(AdminCodec.decodeLoggedRequest(logged)).isEqualTo(request);
-    }
-
-    private static List<Principal> listAllowed(AdminRequest<?> request) {
-        return Stream.of(MEMBER, READER, OPERATOR).filter(request::isAllowedFor).toList();
     }
 
     private static Submit createSettlement(int contractCount) {

@@ -58,6 +58,11 @@ public final class Bounds {
         return !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
     }
 
+    /** Returns {@code name}, which may be any text, for a description: quoted unless it is an identifier. */
+    public static String formatName(String name) {
+        return isIdentifier(name) ? name : Decimals.quote(name);
+    }
+
     /** Throws an {@link InvalidInputException} that names {@code field} unless {@code name} is an identifier. */
     public static void checkIdentifier(String field, CharSequence name) {
         if (!isIdentifier(name)) {

@@ -3,15 +3,14 @@ package io.tidemark.reference.settings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.admin.TokenRegistry;
-import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.user.User;
+import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckEncoder;
-import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkEncoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.PositionCorrectionEncoder;
@@ -21,8 +20,6 @@ import io.tidemark.protocol.wire.SpreadCountEncoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceDataCodec;
 import io.tidemark.reference.ReferenceUpdate;
-import io.tidemark.reference.codec.ArrayCodec;
-import io.tidemark.reference.model.Bounds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -32,7 +29,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -40,7 +36,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state that operators change: reference data, kill switches and tokens. Every state machine has
+ * The replicated state that operators change: reference data, kill switches and users. Every state machine has
  * its own instance and passes it the messages that shard 0 rolls out.
  */
 public final class ExchangeSettings {
@@ -49,11 +45,9 @@ public final class ExchangeSettings {
     /** Follows the updates in every part of a change but the last. */
     private static final int NEXT_PART_MARKER = 1;
 
-    private final BitSet blockedMembers = new BitSet();
-    private final BitSet blockedGroups = new BitSet();
-    private final BitSet blockedAccounts = new BitSet();
-
-    private final TokenRegistry tokenRegistry = new TokenRegistry();
+    private final KillSwitches exchangeSwitches = new KillSwitches();
+    private final KillSwitches memberSwitches = new KillSwitches();
+    private final UserStore users = new UserStore();
 
     /** The updates of the parts that precede the last one of a change. */
     private final List<ReferenceUpdate> pendingUpdates = new ArrayList<>();
@@ -75,27 +69,21 @@ public final class ExchangeSettings {
 
     /** Returns whether a kill switch of the account, its member or its group is engaged. Does not allocate. */
     public boolean isBlocked(int account) {
-        if (blockedAccounts.isEmpty() && blockedMembers.isEmpty() && blockedGroups.isEmpty()) {
-            return false;
-        }
-        int group = referenceData.getAccountGroup(account);
-        return blockedAccounts.get(account)
-                || blockedMembers.get(referenceData.getAccountMember(account))
-                || (group != ReferenceData.NO_GROUP && blockedGroups.get(group));
+        return exchangeSwitches.isBlocked(referenceData, account) || memberSwitches.isBlocked(referenceData, account);
     }
 
-    /** Returns the indexes of the members, groups or accounts whose own kill switch is engaged. */
-    public IntStream listBlocked(PartyType partyType) {
-        return getBlocked(partyType).stream();
+    /** Like {@link #isBlocked(int)}, for the member's or for the exchange's level alone. */
+    public boolean isBlocked(int account, boolean isOfMember) {
+        return getSwitches(isOfMember).isBlocked(referenceData, account);
     }
 
-    public TokenRegistry getTokenRegistry() {
-        return tokenRegistry;
+    /** Returns the indexes of the members, groups or accounts whose kill switch of the member's or of the exchange's level is engaged. */
+    public IntStream listBlocked(PartyType partyType, boolean isOfMember) {
+        return getSwitches(isOfMember).getEngaged(partyType).stream();
     }
 
-    /** Returns the token hash that a command set for {@code member}, or null. */
-    public @Nullable String findTokenHash(String member) {
-        return tokenRegistry.findMemberHash(referenceData.findMember(member));
+    public UserStore getUsers() {
+        return users;
     }
 
     /**
@@ -156,15 +144,16 @@ public final class ExchangeSettings {
     public @Nullable OrderSelection applyKillSwitch(DirectBuffer buffer, int offset) {
         KillSwitchDecoder message = Messages.wrapDecoder(new KillSwitchDecoder(), buffer, offset);
         boolean isEngaged = message.engaged() == Flag.TRUE;
-        getBlocked(message.partyType()).set(message.party(), isEngaged);
+        getSwitches(message.ofMember() == Flag.TRUE)
+                .getEngaged(message.partyType())
+                .set(message.party(), isEngaged);
         return isEngaged ? new OrderSelection(message.partyType(), message.party()) : null;
     }
 
-    /** Applies a {@code MemberToken} and returns its member. */
-    public int applyMemberToken(DirectBuffer buffer, int offset) {
-        MemberTokenDecoder message = Messages.wrapDecoder(new MemberTokenDecoder(), buffer, offset);
-        tokenRegistry.setMemberHash(message.member(), message.tokenHash());
-        return message.member();
+    /** See {@link UserStore#applyMessage}. */
+    public @Nullable User applyUserMessage(DirectBuffer buffer, int offset) {
+        return users.applyMessage(
+                buffer, offset, member -> referenceData.getMember(member).name());
     }
 
     /** Answers the {@code ChangeEnd} that a gateway or an engine received from {@code sourceGroup}. */
@@ -236,10 +225,9 @@ public final class ExchangeSettings {
     public void writeSnapshot(DataOutput output) throws IOException {
         output.writeByte(VERSION);
         ReferenceDataCodec.write(referenceData, openingData, output);
-        for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
-            ArrayCodec.writeInts(output, blocked.stream().toArray(), blocked.cardinality());
-        }
-        tokenRegistry.writeSnapshot(output);
+        exchangeSwitches.writeSnapshot(output);
+        memberSwitches.writeSnapshot(output);
+        users.writeSnapshot(output);
 
         Snapshots.writeEach(output, pendingUpdates, update -> update.writeTo(output));
     }
@@ -247,20 +235,14 @@ public final class ExchangeSettings {
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.checkVersion(input, "exchange settings", VERSION);
         referenceData = openingData.internVersion(ReferenceDataCodec.read(openingData, input));
-        for (BitSet blocked : List.of(blockedMembers, blockedGroups, blockedAccounts)) {
-            IntStream.of(ArrayCodec.readInts(input, Bounds.MAX_ACCOUNT_COUNT)).forEach(blocked::set);
-        }
-        tokenRegistry.readSnapshot(input);
+        exchangeSwitches.readSnapshot(input);
+        memberSwitches.readSnapshot(input);
+        users.readSnapshot(input);
 
         Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
     }
 
-    private BitSet getBlocked(PartyType partyType) {
-        return switch (partyType) {
-            case MEMBER -> blockedMembers;
-            case GROUP -> blockedGroups;
-            case ACCOUNT -> blockedAccounts;
-            case NULL_VAL -> throw Invariant.createViolation("a kill switch has a partyType");
-        };
+    private KillSwitches getSwitches(boolean isOfMember) {
+        return isOfMember ? memberSwitches : exchangeSwitches;
     }
 }

@@ -20,6 +20,11 @@ public record OrderSelection(PartyType partyType, int party, int gateway, int co
         this(partyType, party, ALL, ALL, Side.NULL_VAL);
     }
 
+    /** {@code account} belongs to the party. */
+    public OrderSelection narrowToAccount(int account) {
+        return new OrderSelection(PartyType.ACCOUNT, account, gateway, contract, side);
+    }
+
     /** Ignores {@link #gateway}. */
     public boolean includesAccount(ReferenceData referenceData, int account) {
         return party == getParty(referenceData, partyType, account);

@@ -4,9 +4,9 @@ import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.tidemark.protocol.admin.ArchivePage;
 import io.tidemark.protocol.admin.ArchiveQuery;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.reference.csv.ArchiveCsv;
 import io.tidemark.reference.csv.CsvWriter;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -17,15 +17,29 @@ final class ArchiveRoutes {
     private ArchiveRoutes() {}
 
     static void addRoutes(ApiRouter api) {
-        addRoute(api, "fills", ArchiveQuery.ListFills::new, ArchiveCsv.FILLS);
-        addRoute(api, "transfers", ArchiveQuery.ListTransfers::new, ArchiveCsv.TRANSFERS);
-        addRoute(api, "account-profits", ArchiveQuery.ListAccountProfits::new, ArchiveCsv.ACCOUNT_PROFITS);
-        addRoute(api, "settled-positions", ArchiveQuery.ListSettledPositions::new, ArchiveCsv.SETTLED_POSITIONS);
+        addRoute(api, "fills", Permission.READ_ACCOUNTS, ArchiveQuery.ListFills::new, ArchiveCsv.FILLS);
+        addRoute(api, "transfers", Permission.READ_FUNDS, ArchiveQuery.ListTransfers::new, ArchiveCsv.TRANSFERS);
+        addRoute(
+                api,
+                "account-profits",
+                Permission.READ_ACCOUNTS,
+                ArchiveQuery.ListAccountProfits::new,
+                ArchiveCsv.ACCOUNT_PROFITS);
+        addRoute(
+                api,
+                "settled-positions",
+                Permission.READ_ACCOUNTS,
+                ArchiveQuery.ListSettledPositions::new,
+                ArchiveCsv.SETTLED_POSITIONS);
     }
 
     private static <T> void addRoute(
-            ApiRouter api, String list, Function<ArchiveQuery.Selection, ArchiveQuery<T>> queryOf, ArchiveCsv<T> csv) {
-        api.addQuery("/members/{member}/" + list + "/{day}", Access.AUTHENTICATED, call -> {
+            ApiRouter api,
+            String list,
+            Permission permission,
+            Function<ArchiveQuery.Selection, ArchiveQuery<T>> queryOf,
+            ArchiveCsv<T> csv) {
+        api.addQuery("/members/{member}/" + list + "/{day}", permission, call -> {
             call.checkParameters("account", "cursor", "format");
             boolean isCsv = call.isCsvRequested();
             ArchiveQuery<T> query = queryOf.apply(new ArchiveQuery.Selection(

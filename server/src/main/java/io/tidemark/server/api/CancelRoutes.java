@@ -1,21 +1,17 @@
 package io.tidemark.server.api;
 
-import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.tidemark.client.desk.RiskDesk;
-import io.tidemark.protocol.admin.CancelRequest;
-import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.server.api.call.ApiCall;
-import io.tidemark.server.http.Access;
-import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The cancel of all orders of a member or an account, which the member itself may request. */
+/** The cancel of all orders of a member or an account, which the member's own users may request. */
 public final class CancelRoutes {
 
     /** {@code account} is null for all of the member's accounts. */
@@ -24,15 +20,11 @@ public final class CancelRoutes {
     private CancelRoutes() {}
 
     static void addRoutes(ApiRouter api) {
-        api.addUrgentChange("POST", "/members/{member}/cancel-all", Access.FORWARDED, CancelRoutes::cancelAll);
+        api.addUrgentChange("POST", "/members/{member}/cancel-all", Permission.CANCEL_ALL, CancelRoutes::cancelAll);
     }
 
     private static Response cancelAll(ApiCall call) throws IOException {
-        String member = call.getPathParameter("member");
-        Principal principal = call.request().getPrincipal();
-        if (!new CancelRequest.CancelAll(member, null).isAllowedFor(principal)) {
-            throw new HttpException(HTTP_FORBIDDEN, principal + " may not cancel the orders of this member");
-        }
+        String member = call.getMember();
 
         String account = call.readBody(CancelAllBody.class).account();
         RiskDesk desk = call.getDeskUnlessAbandoned();

@@ -1,6 +1,7 @@
 package io.tidemark.server.api;
 
 import static java.net.HttpURLConnection.HTTP_ACCEPTED;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -18,12 +19,14 @@ import io.tidemark.protocol.admin.FixedPoint.Rate;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.reference.model.Bounds;
+import io.tidemark.server.access.Authorization;
 import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.api.call.Repetition;
-import io.tidemark.server.http.Access;
+import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.List;
@@ -61,7 +64,10 @@ public final class ChangeRoutes {
 
     public record TokenBody(String tokenHash) {}
 
-    public record KillSwitchBody(boolean engaged) {}
+    /** {@code owner} is the member whose own switch is set. By default it is the sender's member, and an operator sets the exchange's. */
+    public record KillSwitchBody(
+            boolean engaged,
+            @JsonInclude(Include.NON_NULL) @Nullable String owner) {}
 
     public record CloseExemptionBody(boolean exempt) {}
 
@@ -89,9 +95,10 @@ public final class ChangeRoutes {
     private ChangeRoutes() {}
 
     static void addRoutes(ApiRouter api) {
-        api.addUrgentChange("PUT", "/kill-switches/{scope}/{id}", Access.OPERATOR, ChangeRoutes::setKillSwitch);
+        api.addUrgentChange(
+                "PUT", "/kill-switches/{scope}/{id}", Permission.MANAGE_MEMBER, ChangeRoutes::setKillSwitch);
         // A kill switch may follow this query, so it has no concurrency limit either.
-        api.addUrgentChange("GET", "/ledger-time", Access.OPERATOR, ChangeRoutes::readLedgerTime);
+        api.addUrgentChange("GET", "/ledger-time", Permission.MANAGE_MEMBER, ChangeRoutes::readLedgerTime);
         api.addChange("POST", "/members/{member}/deposits", call -> transferFunds(call, TransferType.DEPOSIT));
         api.addChange("POST", "/members/{member}/withdrawals", call -> transferFunds(call, TransferType.WITHDRAW));
         api.addChange("PUT", "/contracts/{contract}/mark", ChangeRoutes::setMark);
@@ -99,7 +106,7 @@ public final class ChangeRoutes {
         api.addChange("PUT", "/products/{product}/position-limit", ChangeRoutes::setPositionLimit);
         api.addChange("PUT", "/products/{product}/max-order-quantity", ChangeRoutes::setMaxOrderQuantity);
         api.addChange("POST", "/members", ChangeRoutes::addMember);
-        api.addChange("PUT", "/members/{member}/token", ChangeRoutes::setMemberToken);
+        api.addChange("PUT", "/members/{member}/token", Permission.MANAGE_MEMBER, ChangeRoutes::setMemberToken);
         api.addChange("PUT", "/members/{member}/close-exemption", ChangeRoutes::setCloseExemption);
         api.addChange(
                 "POST",
@@ -117,8 +124,21 @@ public final class ChangeRoutes {
 
     private static Response setKillSwitch(ApiCall call) throws IOException {
         Scope scope = call.parsePathParameter("scope", ApiCall::parseScope);
-        boolean isEngaged = call.readBody(KillSwitchBody.class).engaged();
-        return executeCommand(call, new Command.SetKillSwitch(scope, call.getPathParameter("id"), isEngaged));
+        String id = call.getPathParameter("id");
+        KillSwitchBody body = call.readBody(KillSwitchBody.class);
+        String owner = body.owner() == null ? call.request().getUser().member() : body.owner();
+        if (owner == null || (scope == Scope.GROUP && body.owner() == null)) {
+            return executeCommand(call, new Command.SetKillSwitch(scope, id, body.engaged()));
+        }
+        if (body.owner() != null && (scope == Scope.GROUP || (scope == Scope.MEMBER && !id.equals(owner)))) {
+            throw new InvalidInputException(
+                    "owner " + Decimals.quote(owner) + " has kill switches only for itself and its accounts");
+        }
+        return executeCommand(
+                call,
+                scope == Scope.MEMBER
+                        ? new Command.SetMemberKillSwitch(id, /* account= */ null, body.engaged())
+                        : new Command.SetMemberKillSwitch(owner, id, body.engaged()));
     }
 
     private static Response setMark(ApiCall call) throws IOException {
@@ -212,6 +232,10 @@ public final class ChangeRoutes {
 
     static Response executeCommand(ApiCall call, Command command) throws IOException {
         String key = getKey(call);
+        String denial = Authorization.findDenial(call.request().getUser(), new LedgerRequest.Submit(key, command));
+        if (denial != null) {
+            throw new HttpException(HTTP_FORBIDDEN, denial);
+        }
         Optional<Long> requestedTimeNs = call.parseHeader(LEDGER_TIME_HEADER, ApiCall::parseInteger);
         DecisionOrder order =
                 call.parseHeader(DECISION_ORDER_HEADER, DecisionOrder::parse).orElse(null);

@@ -1,8 +1,8 @@
 package io.tidemark.server.api;
 
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.server.api.call.ApiCall;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.List;
@@ -23,11 +23,11 @@ public final class ListingRoutes {
     private ListingRoutes() {}
 
     static void addRoutes(ApiRouter api) {
-        api.addUrgentChange("PUT", "/market/halt", Access.OPERATOR, call -> setHalt(call, /* product= */ null));
+        api.addUrgentChange("PUT", "/market/halt", Permission.OPERATE, call -> setHalt(call, /* product= */ null));
         api.addUrgentChange(
                 "PUT",
                 "/products/{product}/halt",
-                Access.OPERATOR,
+                Permission.OPERATE,
                 call -> setHalt(call, call.getPathParameter("product")));
         api.addChange("POST", "/price-limits", ListingRoutes::setPriceLimits);
         api.addChange("POST", "/listings", ListingRoutes::addListings);

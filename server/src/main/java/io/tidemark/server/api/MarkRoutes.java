@@ -1,8 +1,8 @@
 package io.tidemark.server.api;
 
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.server.api.call.ApiCall;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class MarkRoutes {
     private MarkRoutes() {}
 
     static void addRoutes(ApiRouter api) {
-        api.addQuery("/leads", Access.READ_ONLY, MarkRoutes::listLeads);
+        api.addQuery("/leads", Permission.READ_EXCHANGE, MarkRoutes::listLeads);
         api.addChange("POST", "/leads", MarkRoutes::setLead);
         api.addChange("PUT", "/products/{product}/mark-volume", MarkRoutes::setMarkVolume);
         api.addChange("POST", "/mark-confirmations", MarkRoutes::confirmMarks);

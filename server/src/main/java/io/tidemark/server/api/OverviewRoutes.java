@@ -6,10 +6,10 @@ import io.tidemark.client.core.NodeStatus;
 import io.tidemark.client.desk.PartialPage;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.GatewayActivity;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,10 +47,10 @@ record OverviewRoutes(Topology topology) {
         var reachableMembers = new CachedOperation(OverviewRoutes::listReachableMembers);
         api.addQuery(
                 "/overview/members",
-                Access.READ_ONLY,
+                Permission.READ_EXCHANGE,
                 call -> (call.allowsPartial() ? reachableMembers : allMembers).handleCall(call));
-        api.addQuery("/overview/gateways", Access.READ_ONLY, new CachedOperation(this::listGateways));
-        api.addQuery("/overview/nodes", Access.READ_ONLY, new CachedOperation(this::listNodes));
+        api.addQuery("/overview/gateways", Permission.READ_EXCHANGE, new CachedOperation(this::listGateways));
+        api.addQuery("/overview/nodes", Permission.READ_EXCHANGE, new CachedOperation(this::listNodes));
     }
 
     private static Response listReachableMembers(ApiCall call) throws IOException {

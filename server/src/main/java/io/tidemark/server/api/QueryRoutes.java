@@ -10,9 +10,9 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.reference.csv.StatementWriter;
 import io.tidemark.server.api.call.ApiCall;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.Response;
 import java.io.ByteArrayOutputStream;
@@ -31,22 +31,20 @@ final class QueryRoutes {
 
     static void addRoutes(ApiRouter api) {
         api.addQuery(
-                "/user", Access.AUTHENTICATED, call -> createJson(call.request().getPrincipal()));
-        api.addQuery(
                 "/exchange",
-                Access.AUTHENTICATED,
+                Permission.READ_MARKET,
                 call -> createJson(call.getDesk().getExchange()));
-        api.addQuery("/members", Access.READ_ONLY, QueryRoutes::listMembers);
-        api.addQuery("/members/{member}", Access.AUTHENTICATED, QueryRoutes::getCredit);
-        api.addQuery("/members/{member}/accounts", Access.AUTHENTICATED, QueryRoutes::listAccounts);
-        api.addQuery("/members/{member}/orders", Access.AUTHENTICATED, QueryRoutes::listOrders);
-        api.addQuery("/members/{member}/positions", Access.AUTHENTICATED, QueryRoutes::listPositions);
-        api.addQuery("/members/{member}/statements/{day}", Access.AUTHENTICATED, QueryRoutes::getStatement);
-        api.addQuery("/statements/{day}", Access.READ_ONLY, QueryRoutes::listStatements);
-        api.addQuery("/limits", Access.READ_ONLY, QueryRoutes::listLimits);
-        api.addQuery("/kill-switches", Access.READ_ONLY, QueryRoutes::listKillSwitches);
-        api.addQuery("/changes", Access.READ_ONLY, QueryRoutes::listChanges);
-        api.addQuery("/changes/{key}", Access.READ_ONLY, QueryRoutes::getChange);
+        api.addQuery("/members", Permission.READ_EXCHANGE, QueryRoutes::listMembers);
+        api.addQuery("/members/{member}", Permission.READ_FUNDS, QueryRoutes::getCredit);
+        api.addQuery("/members/{member}/accounts", Permission.READ_ACCOUNTS, QueryRoutes::listAccounts);
+        api.addQuery("/members/{member}/orders", Permission.READ_ACCOUNTS, QueryRoutes::listOrders);
+        api.addQuery("/members/{member}/positions", Permission.READ_ACCOUNTS, QueryRoutes::listPositions);
+        api.addQuery("/members/{member}/statements/{day}", Permission.READ_FUNDS, QueryRoutes::getStatement);
+        api.addQuery("/statements/{day}", Permission.READ_EXCHANGE, QueryRoutes::listStatements);
+        api.addQuery("/limits", Permission.READ_EXCHANGE, QueryRoutes::listLimits);
+        api.addQuery("/kill-switches", Permission.READ_CONTROLS, QueryRoutes::listKillSwitches);
+        api.addQuery("/changes", Permission.READ_CONTROLS, QueryRoutes::listChanges);
+        api.addQuery("/changes/{key}", Permission.READ_CONTROLS, QueryRoutes::getChange);
     }
 
     private static Response listKillSwitches(ApiCall call) throws IOException {

@@ -2,8 +2,8 @@ package io.tidemark.server.api;
 
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.server.api.call.ApiCall;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 
@@ -16,7 +16,7 @@ public final class SpreadRoutes {
     static void addRoutes(ApiRouter api) {
         api.addQuery(
                 "/spreads",
-                Access.AUTHENTICATED,
+                Permission.READ_MARKET,
                 call -> QueryRoutes.createList(call.getDesk().listSpreads()));
         api.addChange("PUT", "/spreads", SpreadRoutes::setSpread);
         api.addChange("POST", "/spread-removals", SpreadRoutes::removeSpread);

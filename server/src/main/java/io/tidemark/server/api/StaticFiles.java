@@ -3,7 +3,7 @@ package io.tidemark.server.api;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 
-import io.tidemark.server.http.Access;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.Response;
 import io.tidemark.server.http.Router;
@@ -28,16 +28,12 @@ public final class StaticFiles {
     private StaticFiles() {}
 
     public static void addRoutes(Router router) {
-        router.addRoute("GET", "/", Access.PUBLIC, request -> readFile("/console/", "index.html"));
-        router.addRoute(
-                "GET",
-                "/console/{file}",
-                Access.PUBLIC,
-                request -> readFile("/console/", request.getPathParameter("file")));
+        router.addPublicRoute("/", request -> readFile("/console/", "index.html"));
+        router.addPublicRoute("/console/{file}", request -> readFile("/console/", request.getPathParameter("file")));
         router.addRoute(
                 "GET",
                 ApiRouter.PREFIX + "/openapi.yaml",
-                Access.AUTHENTICATED,
+                Permission.READ_MARKET,
                 request -> readFile("/api/", "openapi.yaml"));
     }
 

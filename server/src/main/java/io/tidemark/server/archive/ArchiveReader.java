@@ -37,7 +37,6 @@ public final class ArchiveReader {
     private static final int MAX_BLOCKS_PER_PAGE = 200;
 
     private static final int STATEMENTS_PER_PAGE = 10;
-    private static final int ANY_ACCOUNT = -1;
 
     @FunctionalInterface
     private interface Read<T> {
@@ -60,23 +59,23 @@ public final class ArchiveReader {
 
     /**
      * Starts to read the result of {@code request}, or returns null if the state machine has it. The result fails with an
-     * {@link ArchiveUnavailableException} if the request should be retried.
+     * {@link ArchiveUnavailableException} if the request should be retried. An account that fails {@code accountFilter} counts as unknown.
      *
      * @throws InvalidInputException for a name or a day that the archive does not have
      */
-    public @Nullable CompletableFuture<?> startQuery(AdminRequest<?> request) {
+    public @Nullable CompletableFuture<?> startQuery(AdminRequest<?> request, IntPredicate accountFilter) {
         if (!isArchiveQuery(request)) {
             return null;
         }
         var rows = new ArchiveRows(ledger.get().getReferenceData());
         if (request instanceof ArchiveQuery.ListFills query) {
-            return readPage(query.selection(), RecordType.FILL, rows::toFill);
+            return readPage(query.selection(), accountFilter, RecordType.FILL, rows::toFill);
         } else if (request instanceof ArchiveQuery.ListTransfers query) {
-            return readPage(query.selection(), RecordType.TRANSFER, rows::toTransfer);
+            return readPage(query.selection(), accountFilter, RecordType.TRANSFER, rows::toTransfer);
         } else if (request instanceof ArchiveQuery.ListAccountProfits query) {
-            return readPage(query.selection(), RecordType.ACCOUNT_PROFIT, rows::toAccountProfit);
+            return readPage(query.selection(), accountFilter, RecordType.ACCOUNT_PROFIT, rows::toAccountProfit);
         } else if (request instanceof ArchiveQuery.ListSettledPositions query) {
-            return readPage(query.selection(), RecordType.ACCOUNT_POSITION, rows::toSettledPosition);
+            return readPage(query.selection(), accountFilter, RecordType.ACCOUNT_POSITION, rows::toSettledPosition);
         } else if (request instanceof LedgerRequest.FindTrade query) {
             return submitRead(
                     new TradeSearch(ledger.get().getArchive(), rows.referenceData(), query.tradeId())::findFills);
@@ -97,9 +96,9 @@ public final class ArchiveReader {
     }
 
     private <T> CompletableFuture<ArchivePage<T>> readPage(
-            ArchiveQuery.Selection selection, RecordType type, Function<long[], T> rowOf) {
+            ArchiveQuery.Selection selection, IntPredicate accountFilter, RecordType type, Function<long[], T> rowOf) {
         int member = requireMember(selection.member());
-        int account = selectAccount(selection, member);
+        IntPredicate isSelected = createAccountFilter(selection, member, accountFilter);
         ArchiveDay day = requireDay(selection.tradingDay(), type);
         var scan = new StreamScan(ledger.get().getArchive(), day, type, member, selection.cursor());
         return submitRead(files -> {
@@ -108,7 +107,7 @@ public final class ArchiveReader {
                     count < MAX_BLOCKS_PER_PAGE && rows.size() < Page.MAX_ROW_COUNT && !scan.isDone();
                     count++) {
                 for (long[] fields : scan.readRecords(files, Page.MAX_ROW_COUNT - rows.size())) {
-                    if (account == ANY_ACCOUNT || fields[0] == account) {
+                    if (type == RecordType.TRANSFER || isSelected.test((int) fields[0])) {
                         rows.add(rowOf.apply(fields));
                     }
                 }
@@ -171,17 +170,19 @@ public final class ArchiveReader {
         return member;
     }
 
-    private int selectAccount(ArchiveQuery.Selection selection, int member) {
+    private IntPredicate createAccountFilter(ArchiveQuery.Selection selection, int member, IntPredicate accountFilter) {
         if (selection.account() == null) {
-            return ANY_ACCOUNT;
+            return accountFilter;
         }
         ReferenceData referenceData = ledger.get().getReferenceData();
         int account = referenceData.findAccount(selection.account());
-        if (account == ReferenceData.NOT_FOUND || referenceData.getAccountMember(account) != member) {
+        if (account == ReferenceData.NOT_FOUND
+                || referenceData.getAccountMember(account) != member
+                || !accountFilter.test(account)) {
             throw new InvalidInputException("member " + Decimals.quote(selection.member()) + " has no account "
                     + Decimals.quote(selection.account()));
         }
-        return account;
+        return candidate -> candidate == account;
     }
 
     private ArchiveDay requireDay(int tradingDay, RecordType type) {

@@ -2,33 +2,37 @@ package io.tidemark.server.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Principal;
-import io.tidemark.protocol.admin.TokenRegistry;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Tokens;
+import io.tidemark.protocol.wire.UserRole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a node authenticates with: the secret that all nodes share, and the hashes of the users' tokens. Immutable. */
+/** What a node authenticates with: the secret that all nodes share, and the token hashes of the users that a cluster starts with. Immutable. */
 public final class NodeCredentials {
     private static final int MIN_SECRET_LENGTH = 32;
 
     private final String peerSecret;
+    private final int revision;
     private final Map<String, Principal> usersByTokenHash;
 
-    private NodeCredentials(String peerSecret, Map<String, Principal> usersByTokenHash) {
+    private NodeCredentials(String peerSecret, int revision, Map<String, Principal> usersByTokenHash) {
+        this.revision = revision;
         this.peerSecret = peerSecret;
         this.usersByTokenHash = usersByTokenHash;
     }
 
     /** Hashes the tokens of {@code users}, and creates a new peer secret. */
     public static NodeCredentials generate(UserCredentials users) {
-        return new NodeCredentials(Tokens.generateToken(), users.indexUsersByTokenHash());
+        return new NodeCredentials(Tokens.generateToken(), /* revision= */ 0, users.indexUsersByTokenHash());
     }
 
     /** Reads {@code file}, and refuses one that every user of the machine can access. */
@@ -37,7 +41,7 @@ public final class NodeCredentials {
         if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("---")) {
             throw root.createError("the file is accessible to all users; restrict it with chmod 600");
         }
-        root.checkKeys("version", "peer_secret", "operator", "read_only", "member");
+        root.checkKeys("version", "peer_secret", "revision", "operator", "read_only", "member");
         String peerSecret = root.getString("peer_secret");
         if (peerSecret.length() < MIN_SECRET_LENGTH) {
             throw root.createError("peer_secret must have at least " + MIN_SECRET_LENGTH + " characters");
@@ -47,7 +51,7 @@ public final class NodeCredentials {
             if (!hash.matches("[0-9a-f]{64}")) {
                 throw root.createError("the token hash of " + user + " must be 64 lower-case hexadecimal digits");
             }
-            if (hash.equals(TokenRegistry.EMPTY_TOKEN_HASH)) {
+            if (hash.equals(Tokens.EMPTY_TOKEN_HASH)) {
                 throw root.createError("the token hash of " + user + " is the hash of an empty token");
             }
             Principal previous = users.put(hash, user);
@@ -55,16 +59,29 @@ public final class NodeCredentials {
                 throw root.createError(previous + " and " + user + " have the same token hash");
             }
         });
-        return new NodeCredentials(peerSecret, users);
+        int revision = root.hasKey("revision") ? root.getInt("revision") : 0;
+        if (revision < 0) {
+            throw root.createError("revision must not be negative");
+        }
+        return new NodeCredentials(peerSecret, revision, users);
+    }
+
+    /** Returns the next revision, in which the operator or read-only user {@code name} has {@code tokenHash}, if the file lists it. */
+    public NodeCredentials withReplacedHash(String name, String tokenHash) {
+        Map<String, Principal> users = new LinkedHashMap<>();
+        usersByTokenHash.forEach((hash, user) ->
+                users.put(user.role() != UserRole.MEMBER && getStoredName(user).equals(name) ? tokenHash : hash, user));
+        return new NodeCredentials(peerSecret, revision + 1, users);
     }
 
     public void write(Path file) throws IOException {
         Map<Principal, String> hashes = new LinkedHashMap<>();
         usersByTokenHash.forEach((hash, user) -> hashes.put(user, hash));
         String text =
-                "# Tidemark node credentials: the nodes' shared secret, and the SHA-256 hash of each user token.\n"
+                "# Tidemark node credentials: the nodes' shared secret, and the SHA-256 hash of each first user's token.\n"
+                        + "# Users are imported once for each revision. Removing a line revokes nothing: use 'tidemark desk remove-user'.\n"
                         + "version = " + CredentialTables.VERSION + "\npeer_secret = "
-                        + TomlTable.quoteString(peerSecret) + "\n"
+                        + TomlTable.quoteString(peerSecret) + "\n" + "revision = " + revision + "\n"
                         + CredentialTables.formatTables(hashes);
         ClusterFiles.writeSecretFile(file, text.getBytes(UTF_8));
     }
@@ -78,12 +95,28 @@ public final class NodeCredentials {
         return Tokens.hashToken("api session of " + peerSecret);
     }
 
-    public Set<String> getTokenHashes() {
-        return Collections.unmodifiableSet(usersByTokenHash.keySet());
+    /** Returns the number that must exceed that of all earlier imports for a cluster to import this file's users. */
+    public int getRevision() {
+        return revision;
+    }
+
+    public List<Command.FileUser> listUsers() {
+        return usersByTokenHash.keySet().stream().map(this::findUser).toList();
     }
 
     /** The time that this lookup takes depends on the hash only, so it reveals nothing about a token. */
-    public @Nullable Principal findUser(String tokenHash) {
-        return usersByTokenHash.get(tokenHash);
+    public Command.@Nullable FileUser findUser(String tokenHash) {
+        Principal user = usersByTokenHash.get(tokenHash);
+        return user == null
+                ? null
+                : new Command.FileUser(
+                        getStoredName(user), AccessRole.valueOf(user.role().name()), tokenHash);
+    }
+
+    /** The file's tables may share a name, but the exchange's users may not. */
+    private String getStoredName(Principal user) {
+        boolean isTaken = user.role() == UserRole.READ_ONLY
+                && usersByTokenHash.containsValue(new Principal(user.name(), UserRole.OPERATOR));
+        return isTaken ? user.name() + ".read_only" : user.name();
     }
 }

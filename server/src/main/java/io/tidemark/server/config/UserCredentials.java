@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.UserRole;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -4,22 +4,26 @@ import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CancelRequest;
-import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LeaderTime;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.replication.Replica;
+import io.tidemark.server.access.Authenticator;
+import io.tidemark.server.access.Authorization;
+import io.tidemark.server.access.ScopedRequests;
 import io.tidemark.server.archive.ArchiveUnavailableException;
 import io.tidemark.server.loop.Worker;
 import io.tidemark.server.session.RoleService;
 import io.tidemark.server.session.client.Identity;
+import io.tidemark.server.session.client.ProtocolViolationException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -34,13 +38,19 @@ record AdminCall(
         Worker worker,
         NanoClock clock,
         Identity identity,
-        BooleanSupplier isTokenValid,
+        Authenticator authenticator,
         QueryBudget budget,
         long correlationId,
         Runnable slotRelease,
         Consumer<byte[]> replySink) {
     /** The parts of a long command that are submitted together, so that other commands find room between them. */
     private static final int PARTS_PER_BARRIER = 2;
+
+    /** The commands of a cancel-all of many accounts are short. */
+    private static final int CANCELS_PER_BARRIER = 1_000;
+
+    /** A command makes work for every group, so it costs a member as much as a query of this length. That admits 100 a second. */
+    private static final long COMMAND_CHARGE_NS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private static final int MAX_ARCHIVE_READS_PER_MEMBER = 1;
     private static final int MAX_ARCHIVE_READS_PER_OTHER_USER = 16;
@@ -54,9 +64,9 @@ record AdminCall(
         try {
             AdminRequest<?> request = AdminCodec.decodeRequest(json);
             String name = request.getClass().getSimpleName();
-            if (identity.principals().stream().noneMatch(request::isAllowedFor)) {
-                return () -> sendError(
-                        AdminStatus.NOT_AUTHORIZED, identity.getPrimaryPrincipal() + " may not send this " + name);
+            String denial = findDenial(request);
+            if (denial != null) {
+                return () -> sendError(AdminStatus.NOT_AUTHORIZED, denial);
             }
             if (!request.isServedBy(service.getRole())) {
                 throw new InvalidInputException(
@@ -67,7 +77,9 @@ record AdminCall(
             }
             List<byte[]> parts = request instanceof LedgerRequest.Submit submit
                     ? AdminCodec.splitLoggedCommand(AdminCodec.encodeLoggedCommand(
-                            identity.getPrimaryPrincipal().name(), submit, service.getGrowthLimit()))
+                            identity.getPrimaryUser().getQualifiedName(),
+                            createScope().qualifyCommand(submit),
+                            service.getGrowthLimit()))
                     : List.of();
             return () -> submitRequest(request, parts);
         } catch (RuntimeException e) {
@@ -75,15 +87,47 @@ record AdminCall(
         }
     }
 
+    /** Of several members on one connection, one must be permitted. */
+    private @Nullable String findDenial(AdminRequest<?> request) {
+        return identity.getUsers().stream().anyMatch(user -> Authorization.findDenial(user, request) == null)
+                ? null
+                : Authorization.findDenial(identity.getPrimaryUser(), request);
+    }
+
+    /** Several members on one connection have all their accounts, and their requests name the member. */
+    private ScopedRequests createScope() {
+        return new ScopedRequests(service, identity.getPrimaryUser());
+    }
+
+    /** The user may have changed while the call waited. Returns false after sending the error. */
+    private boolean checkIsStillPermitted(AdminRequest<?> request) {
+        String denial;
+        try {
+            authenticator.refreshIdentity(identity);
+            denial = findDenial(request);
+        } catch (ProtocolViolationException error) {
+            denial = String.valueOf(error.getMessage());
+        }
+        if (denial != null) {
+            sendError(AdminStatus.NOT_AUTHORIZED, denial);
+        }
+        return denial == null;
+    }
+
     private void submitCancel(CancelRequest.CancelAll request) {
+        if (!checkIsStillPermitted(request)) {
+            return;
+        }
         LeaderTime deadline = request.deadline();
         if (deadline != null && deadline.isExpiredAt(getLeaderTime())) {
             sendError(AdminStatus.INVALID_REQUEST, CancelRequest.CancelAll.EXPIRED_MESSAGE);
             return;
         }
         try {
-            var engine = (GroupView.EngineView) service.getView();
-            submitRequest(request, engine.encodeCancelAll(request));
+            long startNs = clock.nanoTime();
+            List<byte[]> commands = createScope().encodeCancelAll(request);
+            budget.chargeLoopTime(startNs, clock.nanoTime());
+            submitRequest(request, commands);
         } catch (InvalidInputException e) {
             sendFailure(e);
         }
@@ -94,12 +138,11 @@ record AdminCall(
     }
 
     private void submitRequest(AdminRequest<?> request, List<byte[]> parts) {
-        if (!isTokenValid.getAsBoolean()) {
-            sendError(AdminStatus.NOT_AUTHORIZED, "a token of this connection has been revoked");
+        if (!checkIsStillPermitted(request)) {
             return;
         }
         Replica<?> replica = service.getReplica();
-        int count = Math.min(PARTS_PER_BARRIER, parts.size());
+        int count = Math.min(request instanceof CancelRequest ? CANCELS_PER_BARRIER : PARTS_PER_BARRIER, parts.size());
         boolean isSubmitted = parts.subList(0, count).stream()
                 .allMatch(part -> replica.submit(new UnsafeBuffer(part), 0, part.length));
         if (!isSubmitted
@@ -114,10 +157,15 @@ record AdminCall(
             sendError(AdminStatus.RETRY, "the node has lost the leadership");
         } else if (!remainingParts.isEmpty()) {
             submitRequest(request, remainingParts);
-        } else if (service.isArchiveQuery(request)) {
-            readArchive(request);
-        } else {
+        } else if (request instanceof LedgerRequest.Submit) {
+            // The command may have removed its own sender.
             readResult(request);
+        } else if (checkIsStillPermitted(request)) {
+            if (service.isArchiveQuery(request)) {
+                readArchive(request);
+            } else {
+                readResult(request);
+            }
         }
     }
 
@@ -134,7 +182,7 @@ record AdminCall(
                         worker,
                         clock,
                         identity,
-                        isTokenValid,
+                        authenticator,
                         budget,
                         correlationId,
                         budget::finishArchiveRead,
@@ -147,7 +195,7 @@ record AdminCall(
         try {
             CompletableFuture<?> query = request instanceof AdminRequest.GetLeaderTime
                     ? CompletableFuture.completedFuture(getLeaderTime())
-                    : service.startQuery(request);
+                    : createScope().startQuery(request);
             var unused = query.whenComplete((result, failure) -> {
                 if (failure == null) {
                     worker.submit(
@@ -159,7 +207,8 @@ record AdminCall(
         } catch (RuntimeException e) {
             sendFailure(e);
         }
-        budget.chargeLoopTime(startNs, clock.nanoTime());
+        budget.chargeLoopTime(
+                request instanceof LedgerRequest.Submit ? startNs - COMMAND_CHARGE_NS : startNs, clock.nanoTime());
     }
 
     /** Parsing and reading change no state, so even a bug in them fails only this call. */

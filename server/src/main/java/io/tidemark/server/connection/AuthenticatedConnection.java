@@ -4,6 +4,7 @@ import static io.tidemark.server.session.client.FrameChecks.wrapFrame;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AdminCallDecoder;
 import io.tidemark.protocol.wire.DirectoryRequestDecoder;
 import io.tidemark.protocol.wire.ErrorCode;
@@ -13,7 +14,7 @@ import io.tidemark.protocol.wire.HeartbeatDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.TransferDecoder;
-import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.access.Authorization;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.session.RoleService;
 import io.tidemark.server.session.admission.RateLimiter;
@@ -90,6 +91,7 @@ final class AuthenticatedConnection implements Poller {
     /** Returns false if the frame must be offered again later. */
     boolean onFrame(int templateId, UnsafeBuffer buffer, int offset, int length, long nowNs)
             throws ProtocolViolationException {
+        Authorization.checkFrame(identity.getPrimaryUser(), service.getRole(), templateId);
         silenceEndNs = nowNs - lastFrameNs > MAX_SILENCE_NS ? nowNs : silenceEndNs;
         lastFrameNs = nowNs;
         if (isConfirmingLeadership || (!output.canSend() && templateId != HeartbeatDecoder.TEMPLATE_ID)) {
@@ -158,8 +160,8 @@ final class AuthenticatedConnection implements Poller {
         parent.closeWithError(ErrorCode.SESSION_REPLACED, "another connection has opened a session with this clientId");
     }
 
-    void onTokenRevoked() {
-        parent.closeWithError(ErrorCode.AUTHENTICATION_FAILED, "a token of this connection has been revoked");
+    void onAccessLost(ProtocolViolationException cause) {
+        parent.closeWithError(cause.getErrorCode(), String.valueOf(cause.getMessage()));
     }
 
     /** The connection counts toward the limits until its calls have ended, which bounds the worker's queue. */
@@ -198,13 +200,11 @@ final class AuthenticatedConnection implements Poller {
             case AdminCallDecoder.TEMPLATE_ID -> onAdminCall(buffer, offset, length);
             case HandoverRequestDecoder.TEMPLATE_ID -> {
                 wrapFrame(new HandoverRequestDecoder(), buffer, offset, length);
-                identity.requireRole(UserRole.OPERATOR, "a HandoverRequest");
                 service.getReplica().startHandover();
                 isStatusDue = true;
             }
             default ->
-                throw ProtocolViolationException.createUnexpected(
-                        "templateId " + templateId + " cannot start a frame after the logon");
+                throw Invariant.createViolation("a permitted frame has a handler, unlike templateId " + templateId);
         }
     }
 

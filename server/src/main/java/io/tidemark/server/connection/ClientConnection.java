@@ -11,7 +11,7 @@ import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.ProtocolErrorEncoder;
-import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.access.Authenticator;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.session.client.ClientOutput;
@@ -27,7 +27,7 @@ public final class ClientConnection implements FrameHandler, Poller {
     /** Leaves room for the envelope of the longest {@code AdminCall}. */
     private static final int MAX_OPERATOR_FRAME_LENGTH = AdminCodec.MAX_REQUEST_LENGTH + 1_000;
 
-    private static final int MAX_READ_ONLY_FRAME_LENGTH = 1_001_000;
+    private static final int MAX_DESK_FRAME_LENGTH = 1_001_000;
 
     /** How long the socket stays open after a {@code ProtocolError}, so that a reset does not overtake it. */
     private static final long LINGER_NS = MILLISECONDS.toNanos(200);
@@ -99,11 +99,13 @@ public final class ClientConnection implements FrameHandler, Poller {
     }
 
     public int getMaxFrameLength() {
-        Principal user = findUser();
-        if (user == null || user.role() == UserRole.MEMBER) {
-            return SessionProtocol.MAX_REQUEST_FRAME_LENGTH;
-        }
-        return user.role() == UserRole.OPERATOR ? MAX_OPERATOR_FRAME_LENGTH : MAX_READ_ONLY_FRAME_LENGTH;
+        return authenticated == null
+                ? SessionProtocol.MAX_REQUEST_FRAME_LENGTH
+                : switch (authenticated.getIdentity().getPrimaryUser().role()) {
+                    case OPERATOR -> MAX_OPERATOR_FRAME_LENGTH;
+                    case READ_ONLY, RISK -> MAX_DESK_FRAME_LENGTH;
+                    case MEMBER, TRADER, VIEWER -> SessionProtocol.MAX_REQUEST_FRAME_LENGTH;
+                };
     }
 
     /** Returns the user to whom the connection is charged, or null unless it is logged on. */

@@ -6,6 +6,7 @@ import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonAcceptedEncoder;
 import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.server.access.Authenticator;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.address.CurrentAddresses;
 import io.tidemark.server.config.tuning.Setting;
@@ -92,7 +93,7 @@ public final class ClientRegistry implements Poller {
             LOG.info("{} in {}", topology.nodes().get(node).name(), statusReporter);
         }
         closeRevokedConnections();
-        return service.submitDeferredCommands() ? nowNs : authenticator.replicateTokens(nowNs);
+        return service.submitDeferredCommands() ? nowNs : authenticator.importUsers(nowNs);
     }
 
     public int getConnectionCount() {
@@ -157,10 +158,11 @@ public final class ClientRegistry implements Poller {
     /** Ends any other session of {@code clientId}: usually that of a connection whose loss is not detected yet. */
     void replaceSession(long clientId, AuthenticatedConnection successor) throws ProtocolViolationException {
         Identity identity = successor.getIdentity();
-        service.checkClientId(clientId, identity.primaryMember());
+        service.checkClientId(clientId, identity.getUserId());
         for (AuthenticatedConnection other : connections) {
             if (other.hasSession(clientId)) {
-                if (!other.getIdentity().getPrimaryPrincipal().equals(identity.getPrimaryPrincipal())) {
+                if (other.getIdentity().getUserId() != identity.getUserId()
+                        || !other.getIdentity().getPrimaryPrincipal().equals(identity.getPrimaryPrincipal())) {
                     throw ProtocolViolationException.createForeignClientId();
                 }
                 if (successor.mayBeAbandonedFor(other)) {
@@ -191,7 +193,7 @@ public final class ClientRegistry implements Poller {
                         codecExecutor.createWorker(identity.getPrimaryPrincipal(), loop),
                         clock,
                         identity,
-                        () -> authenticator.isValid(identity),
+                        authenticator,
                         getQueryBudget(identity),
                         correlationId,
                         slotRelease,
@@ -219,9 +221,7 @@ public final class ClientRegistry implements Poller {
         checkLimit(Setting.MAX_CONNECTIONS, sameKind.size());
         checkLimit(
                 Setting.MAX_CONNECTIONS_PER_MEMBER,
-                sameKind.stream()
-                        .filter(other -> other.members().intersects(identity.members()))
-                        .count());
+                sameKind.stream().filter(identity::sharesMemberWith).count());
     }
 
     private void checkLimit(Setting setting, long connectionCount) throws ProtocolViolationException {
@@ -231,15 +231,17 @@ public final class ClientRegistry implements Poller {
         }
     }
 
-    /** Runs before each frame is handled and before any output, so a token does nothing once its revocation is applied. */
+    /** Runs before each frame is handled and before any output, so a change of a user binds its connections once it is applied. */
     void closeRevokedConnections() {
         if (checkedTokenVersion == authenticator.getVersion()) {
             return;
         }
         checkedTokenVersion = authenticator.getVersion();
         for (int i = connections.size() - 1; i >= 0; i--) {
-            if (!authenticator.isValid(connections.get(i).getIdentity())) {
-                connections.get(i).onTokenRevoked();
+            try {
+                authenticator.refreshIdentity(connections.get(i).getIdentity());
+            } catch (ProtocolViolationException cause) {
+                connections.get(i).onAccessLost(cause);
             }
         }
     }

@@ -56,7 +56,7 @@ record DirectoryWriter(
 
     private void writeMembers(DirectoryEncoder directory) {
         int[] members = IntStream.range(0, referenceData.getMemberCount())
-                .filter(identity::canRead)
+                .filter(identity::includesMember)
                 .toArray();
         var rows = directory.membersCount(members.length);
         for (int member : members) {
@@ -66,7 +66,8 @@ record DirectoryWriter(
 
     private void writeAccounts(DirectoryEncoder directory) {
         int[] accounts = IntStream.range(0, omitsAccounts ? 0 : referenceData.getAccountCount())
-                .filter(account -> identity.canRead(referenceData.getAccountMember(account)))
+                .filter(account -> identity.includesMember(referenceData.getAccountMember(account))
+                        && identity.canNameAccount(account))
                 .toArray();
         var rows = directory.accountsCount(accounts.length);
         for (int account : accounts) {

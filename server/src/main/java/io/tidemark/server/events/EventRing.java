@@ -5,6 +5,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.user.AccountScope;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
@@ -50,6 +51,12 @@ public final class EventRing {
             startPosition = position;
             endPosition = position;
         }
+    }
+
+    /** Reads the event at {@code offset} only if {@code member} is in the scope. */
+    static boolean isInScope(AccountScope scope, int member, DirectBuffer buffer, int offset) {
+        int accountOffset = offset + Messages.HEADER_LENGTH + AccountEventDecoder.accountEncodingOffset();
+        return scope.includesMember(member) && scope.includesAccount(buffer.getInt(accountOffset, LITTLE_ENDIAN));
     }
 
     public int getCapacity() {

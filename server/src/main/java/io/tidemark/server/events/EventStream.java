@@ -2,6 +2,7 @@ package io.tidemark.server.events;
 
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.protocol.user.AccountScope;
 import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.Worker;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -82,8 +82,8 @@ public final class EventStream {
     }
 
     public Subscription subscribe(
-            long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
-        var subscription = new Subscription(position, user, memberFilter, sink, observer);
+            long position, Principal user, AccountScope scope, FrameSink sink, EventObserver observer) {
+        var subscription = new Subscription(position, user, scope, sink, observer);
         subscriptions.add(subscription);
         return subscription;
     }
@@ -101,7 +101,7 @@ public final class EventStream {
     /** One client's position. {@link #poll} sends as many of its events as the sink takes. */
     public final class Subscription implements Poller {
         private final Principal user;
-        private final IntPredicate memberFilter;
+        private final AccountScope scope;
         private final FrameSink sink;
         private final EventObserver observer;
         private final Queue<byte[]> chunkFrames = new ArrayDeque<>();
@@ -121,11 +121,11 @@ public final class EventStream {
         private long queuedByteCount;
 
         private Subscription(
-                long position, Principal user, IntPredicate memberFilter, FrameSink sink, EventObserver observer) {
+                long position, Principal user, AccountScope scope, FrameSink sink, EventObserver observer) {
             this.user = user;
             this.position = position;
             this.sentPosition = position;
-            this.memberFilter = memberFilter;
+            this.scope = scope;
             this.sink = sink;
             this.observer = observer;
         }
@@ -210,7 +210,7 @@ public final class EventStream {
 
         private void fillBatch(long endPosition, EventObserver batchObserver, long nowNs) {
             for (; position < endPosition && !batch.isFull(); position++) {
-                if (memberFilter.test(ring.getMember(position))) {
+                if (EventRing.isInScope(scope, ring.getMember(position), ring.getBuffer(), ring.getOffset(position))) {
                     batch.addEvent(ring.getBuffer(), ring.getOffset(position));
                     batchObserver.onEventSent(ring.getBuffer(), ring.getOffset(position), nowNs);
                 }
@@ -250,7 +250,7 @@ public final class EventStream {
             sourceWorker.submit(
                     () -> isClosed
                             ? new EventChunk(List.of(), firstPosition, /* isGap= */ false)
-                            : source.readChunk(firstPosition, memberFilter, maxByteCount),
+                            : source.readChunk(firstPosition, scope, maxByteCount),
                     this::onChunk);
             return NO_DEADLINE;
         }

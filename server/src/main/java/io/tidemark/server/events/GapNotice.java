@@ -6,6 +6,7 @@ import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.query.GatewayReader;
 import io.tidemark.gateway.query.LiveOrder;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.user.AccountScope;
 import io.tidemark.protocol.wire.AccountSnapshotEncoder;
 import io.tidemark.protocol.wire.ResumeGapEncoder;
 import io.tidemark.reference.exchange.PositionStore;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -22,17 +22,19 @@ final class GapNotice {
     private GapNotice() {}
 
     /** Returns a {@code ResumeGap} up to the position of {@code gateway}, and the state of each selected account. */
-    static EventChunk encodeGap(Gateway gateway, long firstMissedPosition, IntPredicate memberFilter) {
+    static EventChunk encodeGap(Gateway gateway, long firstMissedPosition, AccountScope scope) {
         GatewayReader state = gateway.getView();
         PositionStore positions = state.getPositions();
         var buffer = new ExpandableArrayBuffer();
         List<byte[]> frames = new ArrayList<>();
         IntStream.range(0, gateway.getReferenceData().getMemberCount())
-                .filter(memberFilter)
+                .filter(scope::includesMember)
                 .forEach(member -> {
                     Map<Integer, List<LiveOrder>> orders =
                             state.listLiveOrders(member).stream().collect(groupingBy(LiveOrder::account));
-                    for (int account : state.listAccounts(member)) {
+                    for (int account : IntStream.of(state.listAccounts(member))
+                            .filter(scope::includesAccount)
+                            .toArray()) {
                         frames.add(encodeAccount(
                                 buffer, state, positions, account, orders.getOrDefault(account, List.of())));
                     }

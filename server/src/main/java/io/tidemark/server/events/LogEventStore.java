@@ -2,6 +2,7 @@ package io.tidemark.server.events;
 
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.lifecycle.GatewayListener;
+import io.tidemark.protocol.user.AccountScope;
 import io.tidemark.replication.LogReplayer;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.PredecessorFactory;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -48,9 +48,9 @@ public final class LogEventStore implements EventStore {
     }
 
     @Override
-    public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
+    public EventChunk readChunk(long position, AccountScope scope, int maxByteCount) {
         GatewayListener idleSink = eventSink;
-        var collector = new EventCollector(position, memberFilter);
+        var collector = new EventCollector(position, scope);
         eventSink = collector;
         replayer = cache.acquireReplayer(this);
         try {
@@ -76,7 +76,7 @@ public final class LogEventStore implements EventStore {
         LogReplayer<Gateway> source = getOrOpenReplayer(collector.firstPosition);
         Gateway gateway = source.getStateMachine();
         if (gateway.getEventPosition() > collector.firstPosition) {
-            return GapNotice.encodeGap(gateway, collector.firstPosition, collector.memberFilter);
+            return GapNotice.encodeGap(gateway, collector.firstPosition, collector.scope);
         }
         boolean hasRescanned = false;
         while (collector.byteCount < maxByteCount) {
@@ -134,19 +134,19 @@ public final class LogEventStore implements EventStore {
 
     private static final class EventCollector implements GatewayListener {
         private final long firstPosition;
-        private final IntPredicate memberFilter;
+        private final AccountScope scope;
         private final EventBatchWriter batch = new EventBatchWriter();
         private final List<byte[]> frames = new ArrayList<>();
         private long byteCount;
 
-        EventCollector(long firstPosition, IntPredicate memberFilter) {
+        EventCollector(long firstPosition, AccountScope scope) {
             this.firstPosition = firstPosition;
-            this.memberFilter = memberFilter;
+            this.scope = scope;
         }
 
         @Override
         public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
-            if (position >= firstPosition && memberFilter.test(member)) {
+            if (position >= firstPosition && EventRing.isInScope(scope, member, buffer, offset)) {
                 batch.addEvent(buffer, offset);
                 byteCount += length;
                 if (batch.isFull()) {

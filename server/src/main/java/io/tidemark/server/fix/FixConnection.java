@@ -12,16 +12,18 @@ import io.tidemark.fix.store.MessageStore;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.FixInputEncoder;
-import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.access.Authenticator;
 import io.tidemark.server.config.tuning.Setting;
-import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.admission.RateLimiter;
+import io.tidemark.server.session.client.ProtocolViolationException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +54,7 @@ public final class FixConnection implements ConnectionListener {
                             + MessageFields.CAPACITY]);
 
     private @Nullable MessageFramer framer;
-    private @Nullable User user;
+    private @Nullable Sender user;
     private @Nullable SessionOutput sessionOutput;
     private final ByteBuffer output;
     private boolean hasSubmittedLogon;
@@ -63,10 +65,11 @@ public final class FixConnection implements ConnectionListener {
     private String senderCompId = "";
     private long logonSeqNum;
 
-    private record User(int member, Principal principal, String token, CommandGate gate) {
+    /** The gateway reads the user's current accounts from its own state. */
+    private record Sender(User user, Principal principal, CommandGate gate) {
         @Override
         public String toString() {
-            return principal.name();
+            return user.getQualifiedName();
         }
     }
 
@@ -243,14 +246,16 @@ public final class FixConnection implements ConnectionListener {
     private void closeIfRevoked() {
         if (user != null && checkedTokenVersion != authenticator.getVersion()) {
             checkedTokenVersion = authenticator.getVersion();
-            if (!user.principal().equals(authenticator.authenticateToken(user.token()))) {
+            try {
+                authenticator.refreshUser(user.user());
+            } catch (ProtocolViolationException cause) {
                 remainingHeartbeatCount = 0;
-                onRefused("the token has been revoked");
+                onRefused(String.valueOf(cause.getMessage()));
             }
         }
     }
 
-    private User authenticateLogon(MessageFields logon) throws ProtocolException {
+    private Sender authenticateLogon(MessageFields logon) throws ProtocolException {
         senderCompId = getText(logon, FIX44Tags.SenderCompID);
         framer = new MessageFramer(getText(logon, FIX44Tags.TargetCompID), senderCompId);
         if (!logon.hasValue(FIX44Tags.BeginString, FixLimits.BEGIN_STRING)
@@ -258,25 +263,30 @@ public final class FixConnection implements ConnectionListener {
             throw new ProtocolException("the first message must be a Logon of " + FixLimits.BEGIN_STRING);
         }
         String token = getText(logon, FIX44Tags.Password);
-        Principal principal = authenticator.authenticateToken(token);
-        if (principal == null || principal.role() != UserRole.MEMBER) {
-            throw new ProtocolException("tag " + FIX44Tags.Password + " must be the token of a member");
+        User holder = authenticator.authenticateToken(token);
+        if (holder == null || holder.member() == null) {
+            throw new ProtocolException("tag " + FIX44Tags.Password + " must be the token of a member or of its user");
         }
         int seqNumIndex = logon.findIndex(FIX44Tags.MsgSeqNum, 0);
         logonSeqNum = seqNumIndex < 0 ? 0 : Math.max(0, logon.parseNumber(seqNumIndex));
-        int member = service.getReferenceData().requireMember(principal.name());
-        return new User(member, principal, token, service.openGate(principal));
+        Principal principal = Principal.createFor(holder);
+        return new Sender(holder, principal, service.openGate(principal));
     }
 
-    private void checkUsername(User sender, MessageFields logon) {
+    private void checkUsername(Sender sender, MessageFields logon) {
         if (logon.findValue(FIX44Tags.Username) != null
-                && !logon.hasValue(FIX44Tags.Username, sender.principal().name())) {
-            onRefusedWithReject("tag " + FIX44Tags.Username + " must be the member to which the token belongs");
+                && Stream.of(
+                                sender.user().name(),
+                                sender.user().getQualifiedName(),
+                                requireNonNull(sender.user().member()))
+                        .noneMatch(name -> logon.hasValue(FIX44Tags.Username, name))) {
+            onRefusedWithReject(
+                    "tag " + FIX44Tags.Username + " must be the member or the user to which the token belongs");
         }
     }
 
     /** A deferred command may be the disconnect of the same session, which its next Logon must not overtake. */
-    private boolean trySubmitMessage(User sender, long nowNs) {
+    private boolean trySubmitMessage(Sender sender, long nowNs) {
         if (service.hasDeferredCommands()
                 || !rateLimiter.isAvailable(nowNs)
                 || !sender.gate().requestAdmission(nowNs)) {
@@ -296,10 +306,10 @@ public final class FixConnection implements ConnectionListener {
     }
 
     /** Fills {@link #command}, and returns its length. */
-    private int encodeInput(User sender, int fieldsLength) {
+    private int encodeInput(Sender sender, int fieldsLength) {
         Messages.wrapEncoder(encoder, command, 0)
                 .connectionId(id)
-                .member(sender.member())
+                .member(sender.user().id())
                 .isLogon(Messages.toFlag(!hasSubmittedLogon))
                 .putFields(parser.getFields().getBuffer(), 0, fieldsLength);
         return Messages.HEADER_LENGTH + encoder.encodedLength();

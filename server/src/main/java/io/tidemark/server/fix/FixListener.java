@@ -5,7 +5,7 @@ import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.Tls;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
-import io.tidemark.server.connection.Authenticator;
+import io.tidemark.server.access.Authenticator;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;

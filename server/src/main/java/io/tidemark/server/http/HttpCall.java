@@ -6,9 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.AdminCodec;
-import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.protocol.user.User;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -25,8 +24,10 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCall {
     public static final int MAX_BODY_LENGTH = AdminCodec.MAX_REQUEST_LENGTH;
 
-    /** Only operators send lists of rows. */
-    private static final int MAX_NON_OPERATOR_BODY_LENGTH = 60_000;
+    /** Holds the longest list of a user's accounts. */
+    private static final int MAX_RISK_BODY_LENGTH = 1_000_000;
+
+    private static final int MAX_OTHER_BODY_LENGTH = 60_000;
 
     @FunctionalInterface
     interface ClientProbe {
@@ -37,14 +38,14 @@ public final class HttpCall {
 
     private final ClassicHttpRequest message;
     private final Matcher path;
-    private final @Nullable Principal principal;
+    private final @Nullable User user;
     private final ClientProbe probe;
 
-    HttpCall(ClassicHttpRequest message, Matcher path, @Nullable Principal principal, ClientProbe probe) {
+    HttpCall(ClassicHttpRequest message, Matcher path, @Nullable User user, ClientProbe probe) {
         this.probe = probe;
         this.message = message;
         this.path = path;
-        this.principal = principal;
+        this.user = user;
     }
 
     /** Returns whether the client has closed its end of the connection. Blocks for 1 ms. */
@@ -52,8 +53,8 @@ public final class HttpCall {
         return probe.hasClosed();
     }
 
-    public Principal getPrincipal() {
-        return requireNonNull(principal, "a public route has no principal");
+    public User getUser() {
+        return requireNonNull(user, "a public route has no user");
     }
 
     /** Returns the bearer token, with which a handler can call other nodes on the user's behalf. */
@@ -87,7 +88,11 @@ public final class HttpCall {
 
     /** Reads the body, or ends the request with status 413 if it exceeds the limit of the user's role. */
     public byte[] readBody() throws IOException {
-        int maxLength = getPrincipal().role() == UserRole.OPERATOR ? MAX_BODY_LENGTH : MAX_NON_OPERATOR_BODY_LENGTH;
+        int maxLength = switch (getUser().role()) {
+            case OPERATOR -> MAX_BODY_LENGTH;
+            case RISK -> MAX_RISK_BODY_LENGTH;
+            default -> MAX_OTHER_BODY_LENGTH;
+        };
         HttpEntity entity = message.getEntity();
         byte[] body = entity == null ? new byte[0] : entity.getContent().readNBytes(maxLength + 1);
         if (body.length > maxLength) {

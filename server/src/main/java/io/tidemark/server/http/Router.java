@@ -9,6 +9,8 @@ import static java.net.HttpURLConnection.HTTP_UNAUTHORIZED;
 
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.Permission;
+import io.tidemark.protocol.user.User;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +22,7 @@ import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hc.core5.http.ClassicHttpRequest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Finds the handler of a request, checks its bearer token, and turns exceptions into {@code {"error": message}}. */
@@ -35,30 +38,46 @@ public final class Router {
         Response handleRequest(HttpCall request) throws IOException;
     }
 
-    private record Route(String method, String template, Pattern path, Access access, Handler handler) {}
+    private record Route(
+            String method,
+            String template,
+            Pattern path,
+            @Nullable Permission permission,
+            Handler handler) {}
 
     private final List<Route> routes = new ArrayList<>();
-    private final Function<String, Optional<Principal>> authenticator;
+    private final Function<String, Optional<User>> authenticator;
 
-    private final Function<String, Optional<Principal>> forwardingAuthenticator;
+    private final Function<String, Optional<User>> forwardingAuthenticator;
 
     /** {@code authenticator} returns the holder of a token. */
-    public Router(Function<String, Optional<Principal>> authenticator) {
+    public Router(Function<String, Optional<User>> authenticator) {
         this(authenticator, authenticator);
     }
 
-    /** {@code forwardingAuthenticator} is for the routes with {@link Access#FORWARDED}. */
+    /** {@code forwardingAuthenticator} is for a cancel-all, which the engines check again, and which must work while this replica's group is down. */
     public Router(
-            Function<String, Optional<Principal>> authenticator,
-            Function<String, Optional<Principal>> forwardingAuthenticator) {
+            Function<String, Optional<User>> authenticator, Function<String, Optional<User>> forwardingAuthenticator) {
         this.forwardingAuthenticator = forwardingAuthenticator;
         this.authenticator = authenticator;
     }
 
-    /** Adds a route such as {@code /api/v1/members/{member}}. Must be called before the listener starts. */
-    public void addRoute(String method, String pathTemplate, Access access, Handler handler) {
+    /**
+     * Adds a route such as {@code /api/v1/members/{member}}. A user needs {@code permission}, for the path's member if it has one. Must be
+     * called before the listener starts.
+     */
+    public void addRoute(String method, String pathTemplate, Permission permission, Handler handler) {
+        putRoute(method, pathTemplate, permission, handler);
+    }
+
+    /** Adds a {@code GET} route that needs no token. */
+    public void addPublicRoute(String pathTemplate, Handler handler) {
+        putRoute("GET", pathTemplate, /* permission= */ null, handler);
+    }
+
+    private void putRoute(String method, String pathTemplate, @Nullable Permission permission, Handler handler) {
         String expression = Pattern.quote(pathTemplate).replaceAll("\\{(\\p{Alpha}+)}", "\\\\E(?<$1>[^/]+)\\\\Q");
-        routes.add(new Route(method, pathTemplate, Pattern.compile(expression), access, handler));
+        routes.add(new Route(method, pathTemplate, Pattern.compile(expression), permission, handler));
     }
 
     /** Lists the routes in the form {@code GET /api/v1/members/{member}}. */
@@ -104,18 +123,22 @@ public final class Router {
             Matcher matcher = route.path().matcher(path);
             if (matcher.matches()) {
                 if (route.method().equals(method)) {
-                    Principal principal =
-                            route.access() == Access.PUBLIC ? null : authorizeRequest(message, route.access());
-                    if (principal != null) {
-                        authenticationListener.accept(principal);
+                    User user = null;
+                    if (route.permission() != null) {
+                        user = authenticateRequest(message, route.permission());
+                        checkPermission(
+                                user,
+                                route.permission(),
+                                route.template().contains("{member}") ? matcher.group("member") : user.member());
+                        authenticationListener.accept(Principal.createFor(user));
                     }
-                    return route.handler().handleRequest(new HttpCall(message, matcher, principal, probe));
+                    return route.handler().handleRequest(new HttpCall(message, matcher, user, probe));
                 }
                 allowedMethods.add(route.method());
             }
         }
         if (path.startsWith("/api/")) {
-            authorizeRequest(message, Access.AUTHENTICATED);
+            authenticateRequest(message, Permission.READ_MARKET);
         }
         if (allowedMethods.isEmpty()) {
             throw new HttpException(HTTP_NOT_FOUND, "no resource has this path");
@@ -125,17 +148,20 @@ public final class Router {
                 .withHeader("Allow", allowed);
     }
 
-    private Principal authorizeRequest(ClassicHttpRequest message, Access access) {
+    private User authenticateRequest(ClassicHttpRequest message, Permission permission) {
         String token = HttpCall.findBearerToken(message);
         if (token == null) {
             throw new HttpException(HTTP_UNAUTHORIZED, "the header 'Authorization: Bearer TOKEN' is required");
         }
-        Principal principal = (access == Access.FORWARDED ? forwardingAuthenticator : authenticator)
+        return (permission == Permission.CANCEL_ALL ? forwardingAuthenticator : authenticator)
                 .apply(token)
                 .orElseThrow(() -> new HttpException(HTTP_UNAUTHORIZED, "the token is not valid for this cluster"));
-        if (!access.allowsRole(principal.role())) {
-            throw new HttpException(HTTP_FORBIDDEN, principal + " may not use this resource");
+    }
+
+    private static void checkPermission(User user, Permission permission, @Nullable String member) {
+        if (!permission.isGrantedTo(user, member)) {
+            throw new HttpException(
+                    HTTP_FORBIDDEN, user + " may not use this resource: " + permission.describeDenial(user));
         }
-        return principal;
     }
 }

@@ -3,13 +3,13 @@ package io.tidemark.server.monitoring;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaCounters;
 import io.tidemark.replication.channel.packet.ChannelCounters;
 import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.connection.ClientRegistry;
 import io.tidemark.server.directory.RestoreRequirement;
-import io.tidemark.server.http.Access;
 import io.tidemark.server.http.Response;
 import io.tidemark.server.http.Router;
 import io.tidemark.server.loop.Agent;
@@ -38,20 +38,17 @@ public record MonitoringRoutes(
         ClientRegistry clients,
         Path archiveDirectory,
         Optional<Instant> certificateExpiry) {
-    public void addRoutes(Router router, Access metricsAccess) {
+    public void addRoutes(Router router, boolean areMetricsPublic) {
         LoopCaller caller = new LoopCaller(agent);
-        router.addRoute(
-                "GET",
-                "/health",
-                Access.PUBLIC,
-                request -> caller.readOnLoop(() -> Response.createText(HTTP_OK, "ok\n")));
-        router.addRoute("GET", "/ready", Access.PUBLIC, request -> caller.readOnLoop(this::readReadiness));
-        router.addRoute(
-                "GET",
-                "/metrics",
-                metricsAccess,
-                request -> PrometheusFormat.formatMetrics(addArchiveSamples(
-                        caller.readOnLoop(this::readMetrics), caller.readOnLoop(service::getArchiveStatus))));
+        router.addPublicRoute("/health", request -> caller.readOnLoop(() -> Response.createText(HTTP_OK, "ok\n")));
+        router.addPublicRoute("/ready", request -> caller.readOnLoop(this::readReadiness));
+        Router.Handler metrics = request -> PrometheusFormat.formatMetrics(
+                addArchiveSamples(caller.readOnLoop(this::readMetrics), caller.readOnLoop(service::getArchiveStatus)));
+        if (areMetricsPublic) {
+            router.addPublicRoute("/metrics", metrics);
+        } else {
+            router.addRoute("GET", "/metrics", Permission.READ_EXCHANGE, metrics);
+        }
     }
 
     /** Only the event-loop thread may call. */

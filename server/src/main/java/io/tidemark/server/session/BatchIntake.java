@@ -78,7 +78,7 @@ final class BatchIntake {
         this.nextRequestIdSource = nextRequestIdSource;
         this.checker = checker;
         clientId = client.options().clientId();
-        member = client.identity().primaryMember();
+        member = client.identity().getUserId();
         output = client.output();
         gate = service.openGate(client.identity().getPrimaryPrincipal());
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));

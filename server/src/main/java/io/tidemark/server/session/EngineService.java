@@ -7,13 +7,11 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.LoggedActorEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.SetMarkDecoder;
-import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.FrameChecks;
-import io.tidemark.server.session.client.Identity;
 import io.tidemark.server.session.client.MessageShape;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import io.tidemark.server.session.client.Session;
@@ -90,12 +88,10 @@ final class EngineService extends RoleService {
     }
 
     private final class MarkSession implements Session {
-        private final Identity identity;
         private final long clientId;
         private final BatchIntake intake;
 
         MarkSession(Client client) {
-            identity = client.identity();
             clientId = client.options().clientId();
             intake = new BatchIntake(EngineService.this, client, this::getNextRequestId, EngineService.this::checkMark);
         }
@@ -103,7 +99,6 @@ final class EngineService extends RoleService {
         @Override
         public boolean onRequest(UnsafeBuffer buffer, int offset, int length, long nowNs)
                 throws ProtocolViolationException {
-            identity.requireRole(UserRole.OPERATOR, "a request to an engine");
             return intake.offerBatch(buffer, offset, length, nowNs);
         }
 

@@ -188,27 +188,27 @@ public final class GatewayService extends RoleService {
     }
 
     @Override
-    public void checkClientId(long clientId, int member) throws ProtocolViolationException {
-        if (!getGateway().canUseClientId(clientId, member)) {
+    public void checkClientId(long clientId, int userId) throws ProtocolViolationException {
+        if (!getGateway().canUseClientId(clientId, userId)) {
             throw ProtocolViolationException.createForeignClientId();
         }
     }
 
-    void reportConnected(long clientId, int member) {
+    void reportConnected(long clientId, int userId) {
         deferredCommands.put(
                 clientId,
                 Messages.encode(
                         new ClientConnectedEncoder(),
-                        command -> command.clientId(clientId).member(member)));
+                        command -> command.clientId(clientId).member(userId)));
         submitDeferredCommands();
     }
 
-    void reportDisconnected(long clientId, int member, boolean hasSession) {
+    void reportDisconnected(long clientId, int userId, boolean hasSession) {
         deferredCommands.put(
                 clientId,
                 Messages.encode(
                         new ClientDisconnectedEncoder(),
-                        command -> command.clientId(clientId).member(member).hasSession(Messages.toFlag(hasSession))));
+                        command -> command.clientId(clientId).member(userId).hasSession(Messages.toFlag(hasSession))));
         submitDeferredCommands();
     }
 

@@ -1,6 +1,8 @@
 package io.tidemark.server.session;
 
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.base.UserIds;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.UserRole;
@@ -41,30 +43,29 @@ final class GatewaySession implements Session {
                 .subscribe(
                         position,
                         client.identity().getPrimaryPrincipal(),
-                        client.identity()::canRead,
+                        client.identity(),
                         EarlierClientSink.adaptSink(
                                 client.output(), client.options().schemaVersion()),
                         latencyRecorder);
         hasSentEvents = events::hasSentEvents;
-        long evictionCount =
-                service.getGateway().getClientEvictionCount(client.identity().primaryMember(), resumePosition);
+        long evictionCount = service.getGateway()
+                .getClientEvictionCount(UserIds.getMember(client.identity().getUserId()), resumePosition);
         mayRepeatEvictedRequest = client.options().schemaVersion() < SessionOpenedDecoder.evictionCountSinceVersion()
                 && evictionCount > 0
                 && position < service.getEventPosition()
                 && intake.getFirstUnsubmittedId() == clientId;
         client.output().sendSessionOpened(intake.getFirstUnsubmittedId(), position, evictionCount);
         if (cancelsOnDisconnect()) {
-            service.reportConnected(clientId, client.identity().primaryMember());
+            service.reportConnected(clientId, client.identity().getUserId());
         } else if (canTrade()) {
             // Ends an earlier session of this clientId that had the option.
-            service.reportDisconnected(clientId, client.identity().primaryMember(), /* hasSession= */ true);
+            service.reportDisconnected(clientId, client.identity().getUserId(), /* hasSession= */ true);
         }
     }
 
     @Override
     public boolean onRequest(UnsafeBuffer buffer, int offset, int length, long nowNs)
             throws ProtocolViolationException {
-        client.identity().requireRole(UserRole.MEMBER, "a request to a gateway");
         if (client.options().isDropCopy()) {
             throw new ProtocolViolationException(ErrorCode.NOT_AUTHORIZED, "a drop-copy session may send no request");
         }
@@ -104,7 +105,7 @@ final class GatewaySession implements Session {
         events.close();
         if (isDisconnect && canTrade()) {
             service.reportDisconnected(
-                    client.options().clientId(), client.identity().primaryMember(), /* hasSession= */ false);
+                    client.options().clientId(), client.identity().getUserId(), /* hasSession= */ false);
         }
     }
 
@@ -113,6 +114,7 @@ final class GatewaySession implements Session {
     }
 
     private boolean canTrade() {
-        return !client.options().isDropCopy() && client.identity().isMember();
+        return !client.options().isDropCopy()
+                && Permission.TRADE.isGrantedTo(client.identity().getPrimaryUser());
     }
 }

@@ -8,7 +8,6 @@ import io.tidemark.protocol.wire.ReadIndexRequestDecoder;
 import io.tidemark.protocol.wire.ReadIndexRequestEncoder;
 import io.tidemark.protocol.wire.ReadIndexResponseDecoder;
 import io.tidemark.protocol.wire.ReadIndexResponseEncoder;
-import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.ReplicaExtension;
 import io.tidemark.replication.io.Network;
@@ -26,7 +25,7 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.NanoClock;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** What a replica asks of its group's leader: Raft's read index, the logging of a {@code TokenStatus}, and an order capacity that
+/** What a replica asks of its group's leader: Raft's read index, and an order capacity that
  * fits its heap. Event-loop thread only. */
 public final class LeaderLink implements ReplicaExtension {
     public static final long CATCH_UP_TIMEOUT_MS = 2_000;
@@ -84,13 +83,6 @@ public final class LeaderLink implements ReplicaExtension {
         var waiter = new Waiter(nextRequestId, clock.nanoTime() + MILLISECONDS.toNanos(CATCH_UP_TIMEOUT_MS), condition);
         waiters.add(waiter);
         return waiter.result;
-    }
-
-    /** Submits {@code command}, or sends it to the leader. It may be lost even if the result is true. */
-    public boolean submitTokenStatus(byte[] command) {
-        return replica.isLeader()
-                ? replica.submit(new UnsafeBuffer(command), 0, command.length)
-                : sendToLeader(command);
     }
 
     /** Tells both peers, so that either knows it as a later leader, also while this replica is down. */
@@ -157,7 +149,6 @@ public final class LeaderLink implements ReplicaExtension {
             case OrderCapacityDecoder.TEMPLATE_ID ->
                 setCapacity(
                         node, Capacity.decodeMessage(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)));
-            case TokenStatusDecoder.TEMPLATE_ID -> replica.submit(buffer, offset, length);
             default -> {
                 return false;
             }
@@ -210,14 +201,14 @@ public final class LeaderLink implements ReplicaExtension {
         }
     }
 
-    private boolean sendToLeader(byte[] message) {
+    private void sendToLeader(byte[] message) {
         int leader = replica.getLeaderReplica();
-        return leader != ReplicatedLog.NO_LEADER
-                && ReplicaIds.getNode(group, leader) != ownId
-                && sendMessage(ReplicaIds.getNode(group, leader), message);
+        if (leader != ReplicatedLog.NO_LEADER && ReplicaIds.getNode(group, leader) != ownId) {
+            sendMessage(ReplicaIds.getNode(group, leader), message);
+        }
     }
 
-    private boolean sendMessage(int node, byte[] message) {
-        return network.send(node, new UnsafeBuffer(message), 0, message.length);
+    private void sendMessage(int node, byte[] message) {
+        network.send(node, new UnsafeBuffer(message), 0, message.length);
     }
 }

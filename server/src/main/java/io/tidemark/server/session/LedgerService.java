@@ -10,7 +10,6 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.wire.TransferDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.protocol.wire.TransferType;
-import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.Disk;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.slf4j.Logger;
@@ -113,9 +113,9 @@ final class LedgerService extends RoleService {
     }
 
     @Override
-    public CompletableFuture<?> startQuery(AdminRequest<?> request) {
-        CompletableFuture<?> archivedResult = archiveReader.startQuery(request);
-        return archivedResult == null ? super.startQuery(request) : archivedResult;
+    public CompletableFuture<?> startQuery(AdminRequest<?> request, IntPredicate accountFilter) {
+        CompletableFuture<?> archivedResult = archiveReader.startQuery(request, accountFilter);
+        return archivedResult == null ? super.startQuery(request, accountFilter) : archivedResult;
     }
 
     @Override
@@ -163,7 +163,6 @@ final class LedgerService extends RoleService {
             if (Messages.getTemplateId(buffer, offset) != TransferDecoder.TEMPLATE_ID) {
                 throw ProtocolViolationException.createUnexpected("a ledger shard takes no RequestBatch");
             }
-            client.identity().requireRole(UserRole.OPERATOR, "a Transfer");
             FrameChecks.wrapFrame(transfer, buffer, offset, length);
             FrameChecks.checkRange("transferType", transfer.transferTypeRaw(), 0, TransferType.WITHDRAW.value());
             if (pendingCount == MAX_PENDING_TRANSFERS_PER_SESSION) {

@@ -19,7 +19,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Checks what the gateway's state machine relies on: the encoding of an order request and the ownership of its account.
- * Another member's account is reported as unknown, so that its existence is not revealed.
+ * Another user's account is reported as unknown, so that its existence is not revealed.
  */
 final class OrderChecker implements BatchIntake.RequestChecker {
     private static final MessageShape NEW_ORDER = new MessageShape(new NewOrderDecoder());
@@ -70,7 +70,8 @@ final class OrderChecker implements BatchIntake.RequestChecker {
         boolean isOwnAccount = account >= 0
                 && account < referenceData.getAccountCount()
                 && referenceData.getAccountGateway(account) == service.getGroup()
-                && identity.canTrade(referenceData.getAccountMember(account));
+                && identity.includesMember(referenceData.getAccountMember(account))
+                && identity.includesAccount(account);
         return isOwnAccount ? Reason.NONE : refuseRequest(buffer, accountOffset, Reason.UNKNOWN_ACCOUNT);
     }
 
@@ -79,7 +80,7 @@ final class OrderChecker implements BatchIntake.RequestChecker {
         if (!hasValidEnums(request)) {
             return refuseRequest(buffer, memberOffset, Reason.INVALID_FIELD);
         }
-        boolean isOwnMember = request.member() >= 0 && identity.canTrade(request.member());
+        boolean isOwnMember = request.member() >= 0 && identity.includesMember(request.member());
         return isOwnMember ? Reason.NONE : refuseRequest(buffer, memberOffset, Reason.UNKNOWN_MEMBER);
     }
 

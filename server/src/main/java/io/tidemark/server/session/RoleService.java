@@ -3,6 +3,7 @@ package io.tidemark.server.session;
 import static java.util.Objects.requireNonNull;
 
 import io.tidemark.gateway.Gateway;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
@@ -28,12 +29,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A node's replica of a gateway, an engine or a ledger shard, as its clients see it. Event-loop thread only. */
 public abstract sealed class RoleService permits GatewayService, EngineService, LedgerService {
     private final int group;
     private final Role role;
+    private final GroupLayout layout;
     private final boolean isAuthority;
     private final Tuning tuning;
     private final List<BatchIntake> intakes = new ArrayList<>();
@@ -45,6 +48,7 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
     RoleService(ServiceContext context) {
         group = context.getGroup();
         role = context.layout().getRole(group);
+        layout = context.layout();
         isAuthority = group == context.layout().getShardGroup(LedgerRequest.AUTHORITY_SHARD);
         tuning = context.tuning();
     }
@@ -115,6 +119,10 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return group;
     }
 
+    public final GroupLayout getLayout() {
+        return layout;
+    }
+
     public final Role getRole() {
         return role;
     }
@@ -168,8 +176,8 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return false;
     }
 
-    /** Starts to read the result of {@code request}, which completes on the event loop. */
-    public CompletableFuture<?> startQuery(AdminRequest<?> request) {
+    /** Starts to read the result of {@code request}, which completes on the event loop. The archive omits what fails {@code accountFilter}. */
+    public CompletableFuture<?> startQuery(AdminRequest<?> request, IntPredicate accountFilter) {
         return CompletableFuture.completedFuture(readResult(request));
     }
 
@@ -188,8 +196,8 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return false;
     }
 
-    /** Refuses a {@code clientId} that the group knows as another member's. Only a gateway takes members' requests. */
-    public void checkClientId(long clientId, int member) throws ProtocolViolationException {}
+    /** Refuses a {@code clientId} that the group knows as another user's. Only a gateway takes members' requests. */
+    public void checkClientId(long clientId, int userId) throws ProtocolViolationException {}
 
     /** Starts a session on the leader, and sends {@code SessionOpened}. */
     public abstract Session openSession(Client client);

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
@@ -123,7 +125,7 @@ class ClusterFilesTest {
         }
         assertThat(Files.readString(nodeFile)).doesNotContain(token);
         assertThat(NodeCredentials.read(nodeFile).findUser(Tokens.hashToken(token)))
-                .isEqualTo(new Principal("ALPHA.1", UserRole.MEMBER));
+                .isEqualTo(new Command.FileUser("ALPHA.1", AccessRole.MEMBER, Tokens.hashToken(token)));
         assertThatThrownBy(() -> ClusterFiles.generate(directory, plan, EXCHANGE))
                 .hasMessageContaining("already exists");
 

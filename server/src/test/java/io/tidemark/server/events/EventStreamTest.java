@@ -4,15 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.AccountScope;
+import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.loop.Worker;
+import io.tidemark.server.session.client.Identity;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
@@ -129,7 +133,7 @@ class EventStreamTest {
     /** Like a {@code ResumeGap} with its snapshots, each chunk exceeds any {@code maxByteCount}. */
     private final class GapArchive implements EventStore {
         @Override
-        public EventChunk readChunk(long position, IntPredicate memberFilter, int maxByteCount) {
+        public EventChunk readChunk(long position, AccountScope scope, int maxByteCount) {
             readCount++;
             return new EventChunk(
                     Collections.nCopies(STATE_FRAME_COUNT, FRAME), RING_POSITION, /* isGap= */ !canReplay);
@@ -146,7 +150,13 @@ class EventStreamTest {
 
         Client(String member) {
             events = stream.subscribe(
-                    0, new Principal(member, UserRole.MEMBER), index -> true, this, (buffer, offset, timeNs) -> {});
+                    0,
+                    new Principal(member, UserRole.MEMBER),
+                    new Identity(
+                            List.of(new User(UserIds.NO_MEMBER, null, member, AccessRole.READ_ONLY, null, "")),
+                            /* isApiSession= */ false),
+                    this,
+                    (buffer, offset, timeNs) -> {});
             clients.add(this);
         }
 

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fix.message.MessageFields;
 import io.tidemark.protocol.admin.Command;
-import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.net.Transport;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.Tokens;
-import io.tidemark.server.config.UserCredentials;
-import io.tidemark.server.config.edit.TokenEdits;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.SimulatedServers;
 import java.io.IOException;
@@ -189,10 +187,8 @@ class FixConnectionTest {
     @Test
     void revokedTokenEndsTheConnection() {
         Client client = logOn();
-        UserCredentials rotated =
-                servers.getCredentials().withToken(new Principal("ALPHA", UserRole.MEMBER), Tokens.generateToken());
 
-        client.leader.authenticator().setCredentials(NodeCredentials.generate(rotated), TokenEdits.NONE);
+        servers.executeCommand(new Command.SetMemberToken("ALPHA", Tokens.hashToken("new-token")));
         servers.runFor(Duration.ofSeconds(1));
 
         assertThat(client.exchangeText("")).isEmpty();
@@ -466,6 +462,132 @@ class FixConnectionTest {
                 .mapToObj(seqNum ->
                         formatMessage("H", seqNum, "11=%1$s|55=%1$s|790=%1$s|54=1|".formatted("x".repeat(64))))
                 .collect(Collectors.joining());
+    }
+
+    @Test
+    void traderTradesAndCancelsOnlyItsAccounts() {
+        addTraders();
+        Client bob = logOnUser("bob", "");
+        Client alice = logOnUser("alice", "");
+        bob.exchangeText(formatMessage("D", 2, "11=b|" + ORDER_TERMS.replace("A1", "A3")));
+        alice.exchangeText(formatOrder(2));
+
+        assertThat(alice.exchangeText(formatMessage("D", 3, "11=3|" + ORDER_TERMS.replace("A1", "A3"))))
+                .singleElement()
+                .asString()
+                .contains("|103=15|");
+        assertThat(alice.exchangeText(formatMessage("D", 4, "11=4|" + ORDER_TERMS.replace("A1", "A2"))))
+                .singleElement()
+                .asString()
+                .contains("|103=15|")
+                .doesNotContain("gateway-1");
+        assertThat(alice.exchangeText(formatMessage("q", 5, "11=5|530=7|1=A3|")))
+                .singleElement()
+                .asString()
+                .contains("|531=0|");
+        assertThat(alice.exchangeText(formatMessage("H", 6, "11=b|55=ESH7|54=1|")))
+                .singleElement()
+                .asString()
+                .contains("|39=8|");
+        alice.sendText(formatMessage("q", 7, "11=7|530=7|"));
+        servers.runFor(Duration.ofMillis(200));
+
+        assertThat(String.join("", alice.exchangeText("")))
+                .contains("|150=4|", "|531=7|")
+                .doesNotContain("A3");
+        assertThat(bob.exchangeText("")).isEmpty();
+    }
+
+    @Test
+    void viewerGetsADropCopyOfItsAccountsAndCannotTrade() {
+        addTraders();
+        servers.addUser("ALPHA", "vera", AccessRole.VIEWER, "A3");
+        assertThat(new Client().exchangeText(formatUserLogon("vera", "")))
+                .singleElement()
+                .asString()
+                .contains("|35=5|", "9406");
+        Client vera = logOnUser("vera", "9406=Y|141=Y|");
+        Client member = logOn();
+
+        member.exchangeText(formatOrder(2));
+        member.exchangeText(formatMessage("D", 3, "11=3|" + ORDER_TERMS.replace("A1", "A3")));
+
+        assertThat(vera.exchangeText("")).singleElement().asString().contains("|1=A3|", "|797=Y|");
+        assertThat(String.join("", vera.exchangeText(formatUserLogon("vera", "141=Y|"))))
+                .doesNotContain("|35=A|");
+        assertThat(vera.connection.isClosing()).isTrue();
+    }
+
+    @Test
+    void lossOfAnAccountBindsAnOpenSession() {
+        addTraders();
+        Client alice = logOnUser("alice", "");
+        alice.exchangeText(formatOrder(2));
+
+        servers.executeCommand(new Command.ChangeUser("ALPHA", "alice", null, List.of("A3"), null));
+
+        assertThat(alice.exchangeText(formatOrder(3)))
+                .singleElement()
+                .asString()
+                .contains("|103=15|");
+        assertThat(alice.exchangeText(formatMessage("F", 4, "11=4|41=2|55=ESH7|54=1|")))
+                .singleElement()
+                .asString()
+                .contains("|102=1|");
+        assertThat(alice.exchangeText(formatMessage("H", 5, "11=2|55=ESH7|54=1|")))
+                .singleElement()
+                .asString()
+                .contains("|39=8|");
+        assertThat(alice.exchangeText(formatMessage("D", 6, "11=2|" + ORDER_TERMS)))
+                .singleElement()
+                .asString()
+                .contains("|35=j|");
+        servers.executeCommand(new Command.SetKillSwitch(Scope.ACCOUNT, "A1", true));
+        assertThat(alice.exchangeText("")).isEmpty();
+        assertThat(alice.exchangeText(formatMessage("D", 7, "11=7|" + ORDER_TERMS.replace("A1", "A3"))))
+                .singleElement()
+                .asString()
+                .contains("|150=0|");
+
+        servers.executeCommand(new Command.ChangeUser("ALPHA", "alice", AccessRole.VIEWER, null, null));
+        assertThat(alice.exchangeText(formatOrder(8))).isEmpty();
+        assertThat(refusals).singleElement().asString().contains("ALPHA/alice", "role has changed");
+    }
+
+    @Test
+    void newUserOfARemovedUsersNameDoesNotContinueItsSession() {
+        addTraders();
+        Client alice = logOnUser("alice", "");
+        alice.exchangeText(formatOrder(2));
+        servers.executeCommand(new Command.RemoveUser("ALPHA", "alice"));
+        alice.exchangeText("");
+        servers.executeCommand(
+                new Command.AddUser("ALPHA", "alice", AccessRole.TRADER, List.of("A3"), Tokens.hashToken("second")));
+
+        assertThat(new Client().exchangeText(formatMessage("A", 1, "98=0|108=30|554=second|")))
+                .singleElement()
+                .asString()
+                .contains("|35=A|", "|34=1|");
+    }
+
+    private void addTraders() {
+        servers.executeCommand(new Command.AddAccounts(List.of(new Command.NewAccount("A3", "ALPHA", 0, null))));
+        servers.addUser("ALPHA", "alice", AccessRole.TRADER, "A1");
+        servers.addUser("ALPHA", "bob", AccessRole.TRADER, "A3");
+    }
+
+    /** All users have the same {@code SenderCompID}. */
+    private Client logOnUser(String user, String fields) {
+        Client client = new Client();
+        assertThat(client.exchangeText(formatUserLogon(user, fields)))
+                .singleElement()
+                .asString()
+                .contains("|35=A|");
+        return client;
+    }
+
+    private String formatUserLogon(String user, String fields) {
+        return formatMessage("A", 1, "98=0|108=30|" + fields + "553=" + user + "|554=" + user + "|");
     }
 
     private Client logOn() {

@@ -2,10 +2,12 @@ package io.tidemark.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Permission;
+import io.tidemark.protocol.user.User;
 import io.tidemark.server.TestPorts;
 import io.tidemark.server.loop.InputBudget;
 import java.io.IOException;
@@ -36,8 +38,15 @@ class RouterTest {
     private static final String OPERATOR_REQUEST = "GET /metrics HTTP/1.1\r\nAuthorization: Bearer admin\r\n\r\n";
     private static final HttpClient CLIENT =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    private static final Map<String, UserRole> ROLES_BY_TOKEN =
-            Map.of("member", UserRole.MEMBER, "monitor", UserRole.READ_ONLY, "admin", UserRole.OPERATOR);
+    private static final Map<String, User> USERS_BY_TOKEN = Map.of(
+            "member",
+            User.createForMember(0, "M", ""),
+            "dotted",
+            User.createForMember(1, "M.1", ""),
+            "monitor",
+            new User(UserIds.NO_MEMBER, null, "monitor", AccessRole.READ_ONLY, null, ""),
+            "admin",
+            new User(UserIds.NO_MEMBER, null, "admin", AccessRole.OPERATOR, null, ""));
     /** Less than the server's read timeout, which would also close the connections. */
     private static final Duration EVICTION_TIMEOUT = Duration.ofSeconds(5);
 
@@ -45,20 +54,19 @@ class RouterTest {
 
     @BeforeAll
     static void startListener() throws Exception {
-        Router router = new Router(
-                token -> Optional.ofNullable(ROLES_BY_TOKEN.get(token)).map(role -> new Principal(token, role)));
-        router.addRoute("GET", "/health", Access.PUBLIC, request -> Response.createText(200, "ok"));
+        Router router = new Router(token -> Optional.ofNullable(USERS_BY_TOKEN.get(token)));
+        router.addPublicRoute("/health", request -> Response.createText(200, "ok"));
         router.addRoute(
                 "GET",
                 "/metrics",
-                Access.READ_ONLY,
-                request -> Response.createText(200, request.getPrincipal().name()));
+                Permission.READ_EXCHANGE,
+                request -> Response.createText(200, request.getUser().name()));
         router.addRoute(
                 "GET",
                 "/api/v1/members/{member}",
-                Access.AUTHENTICATED,
+                Permission.READ_ACCOUNTS,
                 request -> Response.createText(200, request.getPathParameter("member") + request.getQueryParameters()));
-        router.addRoute("POST", "/api/v1/marks", Access.OPERATOR, request -> {
+        router.addRoute("POST", "/api/v1/marks", Permission.OPERATE, request -> {
             throw new InvalidInputException("body length " + request.readBody().length);
         });
         listener = new HttpListener(ADDRESS, null, router, new HttpQuotas(new InputBudget(1L << 30, 10_000)));
@@ -78,7 +86,7 @@ class RouterTest {
             GET  | /metrics                    | unknown | 401 | not valid
             GET  | /metrics                    | member  | 403 | may not use
             GET  | /metrics                    | monitor | 200 | monitor
-            GET  | /api/v1/members/M.1?a=b%20c | member  | 200 | M.1{a=b c}
+            GET  | /api/v1/members/M.1?a=b%20c | dotted  | 200 | M.1{a=b c}
             GET  | /api/v1/members/M?a=1&a=2   | member  | 400 | is repeated
             GET  | /api/v1/absent              |         | 401 | Bearer TOKEN
             GET  | /api/v1/absent              | member  | 404 | no resource

@@ -21,7 +21,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
-import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.DirectoryDecoder;
@@ -32,17 +33,11 @@ import io.tidemark.protocol.wire.LogonAcceptedDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.Tokens;
-import io.tidemark.server.config.UserCredentials;
-import io.tidemark.server.config.edit.TokenEdits;
-import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.session.TestClient.Event;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -183,13 +178,7 @@ class AccessControlTest {
     void replacedTokenEndsItsConnections() {
         TestClient alpha = servers.openSession(GATEWAY, "ALPHA");
         TestClient beta = servers.openSession(GATEWAY, "BETA");
-        UserCredentials changed =
-                servers.getCredentials().withToken(new Principal("ALPHA", UserRole.MEMBER), "new-token");
-        servers.getServer(gatewayLeader)
-                .authenticator()
-                .setCredentials(
-                        NodeCredentials.generate(changed),
-                        new TokenEdits(Set.of(Tokens.hashToken("new-token")), Set.of()));
+        servers.executeCommand(new Command.SetMemberToken("ALPHA", Tokens.hashToken("new-token")));
 
         alpha.assertClosedWith(ErrorCode.AUTHENTICATION_FAILED, "revoked");
         assertThat(beta.connection.isClosing()).isFalse();
@@ -197,38 +186,6 @@ class AccessControlTest {
                         .awaitFrame(new LogonAcceptedDecoder())
                         .userRole())
                 .isEqualTo(UserRole.MEMBER);
-    }
-
-    @Test
-    void outdatedFileOfANewDirectoryNeitherRestoresNorRevokesAToken(@TempDir Path newDirectory) throws IOException {
-        NodeCredentials outdated = NodeCredentials.generate(
-                servers.getCredentials().withToken(new Principal("admin", UserRole.OPERATOR), "former-token"));
-        Authenticator leader = servers.getServer(gatewayLeader).authenticator();
-        Authenticator follower = servers.getServer((gatewayLeader + 1) % 3).authenticator();
-        servers.runFor(Duration.ofSeconds(1));
-
-        leader.setCredentials(outdated, TokenEdits.recordCredentials(outdated, newDirectory));
-        servers.runFor(Duration.ofSeconds(1));
-
-        assertThat(leader.authenticateToken("former-token")).isNull();
-        assertThat(follower.authenticateToken(servers.getToken("admin"))).isNotNull();
-    }
-
-    @Test
-    void replicaWhoseFileWasNotEditedRefusesARevokedToken(@TempDir Path leaderDirectory) throws IOException {
-        TokenEdits.recordCredentials(NodeCredentials.generate(servers.getCredentials()), leaderDirectory);
-        NodeCredentials edited = NodeCredentials.generate(
-                servers.getCredentials().withToken(new Principal("ALPHA", UserRole.MEMBER), "new-token"));
-        Authenticator leader = servers.getServer(gatewayLeader).authenticator();
-        Authenticator follower = servers.getServer((gatewayLeader + 1) % 3).authenticator();
-        servers.runFor(Duration.ofSeconds(1));
-
-        leader.setCredentials(edited, TokenEdits.recordCredentials(edited, leaderDirectory));
-        servers.runFor(Duration.ofSeconds(1));
-
-        assertThat(leader.authenticateToken("new-token")).isNotNull();
-        assertThat(follower.authenticateToken(servers.getToken("ALPHA"))).isNull();
-        assertThat(follower.authenticateToken(servers.getToken("BETA"))).isNotNull();
     }
 
     private TestClient sendFirstFrame(byte[] frame) {

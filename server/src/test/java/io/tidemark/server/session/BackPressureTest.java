@@ -7,18 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminRequest;
-import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
-import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.session.TestClient.Event;
 import io.tidemark.server.session.client.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -35,12 +33,7 @@ class BackPressureTest {
         TestClient first = servers.openSession(GATEWAY, "ALPHA");
         TestClient second = servers.openSession(GATEWAY, "ALPHA");
         TestClient otherMember = servers.openSession(GATEWAY, "BETA");
-        var alpha = new Identity(
-                List.of(new Principal("ALPHA", UserRole.MEMBER)),
-                List.of(),
-                new BitSet(),
-                0,
-                /* isApiSession= */ false);
+        var alpha = new Identity(List.of(User.createForMember(0, "ALPHA", "")), /* isApiSession= */ false);
         long startNs = servers.getTimeNs();
         // The simulated clock stands still during a query, so the test charges one of 10 ms.
         servers.getServer(servers.awaitLeader(GATEWAY))
@@ -63,12 +56,7 @@ class BackPressureTest {
     void pauseDuringAQueryDelaysTheNextOneByABoundedTime() throws IOException {
         var servers = new SimulatedServers(directory, Map.of());
         TestClient client = servers.openSession(GATEWAY, "ALPHA");
-        var alpha = new Identity(
-                List.of(new Principal("ALPHA", UserRole.MEMBER)),
-                List.of(),
-                new BitSet(),
-                0,
-                /* isApiSession= */ false);
+        var alpha = new Identity(List.of(User.createForMember(0, "ALPHA", "")), /* isApiSession= */ false);
         long startNs = servers.getTimeNs();
         servers.getServer(servers.awaitLeader(GATEWAY))
                 .registry()

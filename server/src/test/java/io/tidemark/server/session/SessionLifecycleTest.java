@@ -285,7 +285,9 @@ class SessionLifecycleTest {
                 servers.getServer(servers.awaitLeader(LEDGER)).service().getView();
         assertThat(ledger.listChanges(new LedgerRequest.ListChanges(Long.MAX_VALUE, 10)))
                 .extracting(Change::actor, Change::description)
-                .containsExactly(tuple("admin", "Set the mark of ESH7 to 100"));
+                .containsExactly(
+                        tuple("admin", "Set the mark of ESH7 to 100"),
+                        tuple("node-credentials.toml", "Import the users of revision 0 of the credentials file"));
     }
 
     @Test

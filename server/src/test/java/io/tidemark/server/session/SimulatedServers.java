@@ -5,11 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.admin.AdminCodec;
+import io.tidemark.protocol.admin.AdminJson;
+import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
-import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
+import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
@@ -21,23 +27,26 @@ import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.NodeSettings;
+import io.tidemark.server.access.Authenticator;
+import io.tidemark.server.access.RevocationFile;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.NodeCredentials;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.UserCredentials;
 import io.tidemark.server.config.address.CurrentAddresses;
-import io.tidemark.server.config.edit.TokenEdits;
 import io.tidemark.server.config.tuning.Tuning;
-import io.tidemark.server.connection.Authenticator;
 import io.tidemark.server.connection.ClientRegistry;
 import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.FairExecutor;
 import io.tidemark.server.loop.Worker;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +58,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The session layer of two gateways, an engine and a shard, over real replicas on a simulated clock, network and disk. */
 public final class SimulatedServers {
@@ -74,6 +84,9 @@ public final class SimulatedServers {
 
     private final Topology topology;
     private final UserCredentials credentials;
+    private final Path directory;
+    private final NodeCredentials originalFile;
+    private final Map<Integer, NodeCredentials> filesByNode = new HashMap<>();
     private final SimulatedCluster<StateMachine> cluster;
     private final Map<Integer, Server> servers = new TreeMap<>();
     private final List<TestClient> clients = new ArrayList<>();
@@ -94,10 +107,13 @@ public final class SimulatedServers {
                 new GroupLayout(2, 1, 1), ClusterPlan.DEFAULT_BASE_PORT, Tuning.parse(allSettings));
         topology = ClusterFiles.generate(directory, plan, EXCHANGE);
         credentials = UserCredentials.read(directory.resolve(ClusterFiles.USER_CREDENTIALS_FILE));
+        this.directory = directory;
+        originalFile = NodeCredentials.read(topology.nodeCredentialsFile());
         cluster = new SimulatedCluster<>(1, topology.layout().getGroupCount(), this::startServer);
         cluster.startStoppedNodes();
-        runUntil(() ->
-                servers.values().stream().allMatch(server -> server.service().isReady()));
+        runUntil(() -> servers.values().stream()
+                .allMatch(server -> server.service().isReady()
+                        && server.service().getView().getUsers().isImported()));
     }
 
     public SimulatedCluster<StateMachine> getCluster() {
@@ -112,13 +128,13 @@ public final class SimulatedServers {
         return servers.get(node);
     }
 
-    /** Returns the token of the member, operator or read-only user {@code name}. */
+    /** Returns the token of a user of the credentials file, or of one from {@link #addUser}. */
     public String getToken(String name) {
         return Stream.of(UserRole.values())
                 .map(role -> credentials.getTokens(role).get(name))
                 .filter(Objects::nonNull)
                 .findFirst()
-                .orElseThrow();
+                .orElse(name);
     }
 
     /** From now on all workers share one simulated thread, on which each task takes {@code duration}. */
@@ -134,6 +150,49 @@ public final class SimulatedServers {
     /** From now on no task of an archive volume completes. */
     void stallArchives() {
         isArchiveStalled = true;
+    }
+
+    /** Restarts the replicas of {@code group} with a credentials file of {@code revision}, in which {@code user} has {@code token}. */
+    void restartWithFile(int group, int revision, Principal user, String token) throws IOException {
+        Path file = directory.resolve("edited.toml");
+        NodeCredentials.generate(credentials.withToken(user, token)).write(file);
+        Files.writeString(file, Files.readString(file).replace("revision = 0", "revision = " + revision));
+        for (SimulatedNode<StateMachine> node : cluster.getGroupNodes(group)) {
+            filesByNode.put(node.getId(), NodeCredentials.read(file));
+        }
+        restartGroup(group);
+    }
+
+    /** Restarts one replica at a time, and then lets the leader import its files. */
+    void restartGroup(int group) {
+        for (SimulatedNode<StateMachine> node : cluster.getGroupNodes(group)) {
+            node.crashProcess();
+            servers.remove(node.getId());
+            cluster.startStoppedNodes();
+            runUntil(() -> servers.get(node.getId()).service().isReady());
+        }
+        runFor(Duration.ofSeconds(1));
+    }
+
+    /** Each replica has a host of its own. */
+    Path getRevocationFile(int node) {
+        return directory.resolve("host-" + node).resolve(RevocationFile.FILE_NAME);
+    }
+
+    private RevocationFile openRevocationFile(int node) {
+        try {
+            Files.createDirectories(getRevocationFile(node).getParent());
+            return new RevocationFile(getRevocationFile(node), Runnable::run);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    /** Adds a user whose token is its name. Without {@code accounts} it has all. */
+    public void addUser(@Nullable String member, String name, AccessRole role, String... accounts) {
+        Change change = executeCommand(new Command.AddUser(
+                member, name, role, accounts.length == 0 ? null : List.of(accounts), Tokens.hashToken(name)));
+        assertThat(change.status()).as(change.detail()).isEqualTo(Change.Status.COMPLETED);
     }
 
     public int awaitLeader(int group) {
@@ -154,15 +213,31 @@ public final class SimulatedServers {
 
     /** Returns the result of {@code command} once it is no longer in progress. */
     public Change executeCommand(Command command) {
-        String key = "key-" + clients.size();
-        TestClient operator = logOn(awaitLeader(LEDGER), "admin");
-        operator.send(AdminCodec.encodeCall(1, new LedgerRequest.Submit(key, command)));
-        operator.awaitFrame(new AdminReplyDecoder());
-        var ledger =
-                (GroupView.LedgerView) getServer(awaitLeader(LEDGER)).service().getView();
-        runUntil(() -> ledger.getChange(key).status() != Change.Status.IN_PROGRESS);
-        operator.connection.onDisconnected();
-        return ledger.getChange(key);
+        return executeCommand("admin", "key-" + clients.size(), command);
+    }
+
+    Change executeCommand(String user, String key, Command command) {
+        Change change = callGroup(LEDGER, user, new LedgerRequest.Submit(key, command));
+        for (long deadlineNs = getTimeNs() + TimeUnit.SECONDS.toNanos(30);
+                change.status() == Change.Status.IN_PROGRESS; ) {
+            assertThat(getTimeNs()).as("simulated time").isLessThan(deadlineNs);
+            change = callGroup(LEDGER, user, new LedgerRequest.GetChange(key));
+        }
+        return change;
+    }
+
+    /** Returns the result of {@code request}, or throws an {@link InvalidInputException} with the error. */
+    <R> R callGroup(int group, String user, AdminRequest<R> request) {
+        TestClient client = logOn(awaitLeader(group), user);
+        client.send(AdminCodec.encodeCall(1, request));
+        AdminReplyDecoder reply = client.awaitFrame(new AdminReplyDecoder());
+        client.connection.onDisconnected();
+        byte[] body = new byte[reply.bodyLength()];
+        reply.getBody(body, 0, body.length);
+        if (reply.status() != AdminStatus.OK) {
+            throw new InvalidInputException(new String(body, StandardCharsets.UTF_8));
+        }
+        return AdminJson.readResult(body, request);
     }
 
     TestClient connect(int node) {
@@ -240,7 +315,8 @@ public final class SimulatedServers {
                 worker,
                 new ReplayerCache<>(replayerCount, Duration.ZERO, () -> !isHeapFull),
                 createArchiveDisk(environment.disk()));
-        var authenticator = new Authenticator(NodeCredentials.generate(credentials), TokenEdits.NONE, service);
+        var authenticator =
+                new Authenticator(filesByNode.getOrDefault(node, originalFile), openRevocationFile(node), service);
         servers.put(
                 node,
                 new Server(

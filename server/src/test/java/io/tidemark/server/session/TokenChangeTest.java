@@ -2,23 +2,24 @@ package io.tidemark.server.session;
 
 import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
 import static io.tidemark.server.session.SimulatedServers.GATEWAY;
+import static io.tidemark.server.session.SimulatedServers.LEDGER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Principal;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.LogonAcceptedDecoder;
 import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.Tokens;
-import io.tidemark.server.config.edit.TokenEdits;
+import io.tidemark.replication.simulated.SimulatedNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,9 +40,9 @@ class TokenChangeTest {
     }
 
     @Test
-    void revocationInOneFollowersFileReachesEveryReplicaOfEveryGroup() {
-        String token = servers.getToken("admin");
-        editFile(follower, new Principal("admin", UserRole.OPERATOR), Set.of(Tokens.hashToken(token)));
+    void removalReachesEveryReplicaOfEveryGroup() {
+        String token = servers.getToken("monitor");
+        servers.executeCommand(new Command.RemoveUser(null, "monitor"));
         servers.runFor(Duration.ofSeconds(1));
 
         assertThat(servers.getCluster().getNodes())
@@ -108,18 +109,17 @@ class TokenChangeTest {
     }
 
     @Test
-    void fileCannotGiveAMembersTokenToAnOperator() {
+    void fileCannotGiveAMembersTokenToAnOperator() throws IOException {
         setToken("ALPHA", NEW_TOKEN);
-        editFile(leader, new Principal("night-desk", UserRole.OPERATOR), Set.of());
+        servers.restartWithFile(LEDGER, 1, new Principal("night-desk", UserRole.OPERATOR), NEW_TOKEN);
 
-        assertThat(servers.getServer(leader).authenticator().authenticateToken(NEW_TOKEN))
-                .isEqualTo(new Principal("ALPHA", UserRole.MEMBER));
+        assertThat(listHolders(NEW_TOKEN)).containsOnly("member ALPHA");
     }
 
     @Test
-    void newTokenStaysValidIfAGatewayReadsItFromTheFileFirst() {
+    void newTokenStaysValidIfAGatewayReadsItFromTheFileFirst() throws IOException {
         setToken("ALPHA", "first-token");
-        editFile(leader, new Principal("ALPHA", UserRole.MEMBER), Set.of());
+        servers.restartWithFile(GATEWAY, 0, new Principal("ALPHA", UserRole.MEMBER), NEW_TOKEN);
         servers.getCluster().blockGroupLink(GATEWAY, SimulatedServers.LEDGER);
         servers.runFor(Duration.ofSeconds(1));
         servers.getCluster().healFaults();
@@ -130,12 +130,72 @@ class TokenChangeTest {
                 .isNotNull();
     }
 
-    private void editFile(int node, Principal user, Set<String> removedHashes) {
-        servers.getServer(node)
-                .authenticator()
-                .setCredentials(
-                        NodeCredentials.generate(servers.getCredentials().withToken(user, NEW_TOKEN)),
-                        new TokenEdits(Set.of(Tokens.hashToken(NEW_TOKEN)), removedHashes));
+    @Test
+    void fileOfAnImportedRevisionNeitherAddsNorRevokesAToken() throws IOException {
+        servers.restartWithFile(LEDGER, 0, new Principal("admin", UserRole.OPERATOR), "former-token");
+
+        assertThat(listHolders("former-token")).containsOnly("null");
+        assertThat(listHolders(servers.getToken("admin"))).containsOnly("operator admin");
+    }
+
+    @Test
+    void fileOfAHigherRevisionReplacesALostOperatorTokenAndRevivesNoOther() throws IOException {
+        servers.executeCommand(new Command.RemoveUser(null, "monitor"));
+        setToken("ALPHA", "replaced");
+
+        servers.restartWithFile(LEDGER, 1, new Principal("admin", UserRole.OPERATOR), NEW_TOKEN);
+
+        assertThat(listHolders(NEW_TOKEN)).containsOnly("operator admin");
+        assertThat(listHolders("replaced")).containsOnly("member ALPHA");
+        for (String name : List.of("admin", "monitor", "ALPHA")) {
+            assertThat(listHolders(servers.getToken(name))).as(name).containsOnly("null");
+        }
+    }
+
+    @Test
+    void everyHostRecordsARevocationOnce() throws IOException {
+        setToken("ALPHA", NEW_TOKEN);
+        servers.restartGroup(GATEWAY);
+
+        for (var node : servers.getCluster().getNodes()) {
+            assertThat(Files.readString(servers.getRevocationFile(node.getId())).strip())
+                    .isEqualTo(Tokens.hashToken(servers.getToken("ALPHA")));
+        }
+    }
+
+    /** The file has a revocation that the state lacks, as after a restore. */
+    @Test
+    void revocationFileOfShardZeroRevokesARevivedTokenInEveryGroup() throws IOException {
+        servers.addUser("ALPHA", "alice", AccessRole.TRADER);
+        for (var node : servers.getCluster().getGroupNodes(LEDGER)) {
+            Files.writeString(servers.getRevocationFile(node.getId()), Tokens.hashToken("alice") + "\n");
+        }
+
+        servers.restartGroup(LEDGER);
+
+        assertThat(listHolders("alice")).containsOnly("null");
+        servers.executeCommand(new Command.SetUserToken("ALPHA", "alice", Tokens.hashToken(NEW_TOKEN)));
+        servers.runFor(Duration.ofSeconds(1));
+        assertThat(listHolders(NEW_TOKEN)).containsOnly("trader ALPHA/alice");
+    }
+
+    @Test
+    void usersLogOnWhileShardZeroIsDown() {
+        servers.addUser("ALPHA", "alice", AccessRole.TRADER, "A1");
+        servers.getCluster().getGroupNodes(LEDGER).forEach(SimulatedNode::pauseProcess);
+        servers.runFor(Duration.ofSeconds(8));
+
+        for (String name : List.of("alice", "ALPHA", "admin")) {
+            logOn(follower, servers.getToken(name)).awaitFrame(new LogonAcceptedDecoder());
+        }
+    }
+
+    /** Returns what each replica takes {@code token} for. */
+    private List<String> listHolders(String token) {
+        return servers.getCluster().getNodes().stream()
+                .map(node -> String.valueOf(
+                        servers.getServer(node.getId()).authenticator().authenticateToken(token)))
+                .toList();
     }
 
     private Change setToken(String member, String token) {

@@ -647,8 +647,9 @@ class ArchiveTest {
     @SuppressWarnings("unchecked") // A request's result has the type that the request declares.
     private <R> R readResult(SimulatedNode<StateMachine> node, AdminRequest<R> request) {
         var ledger = (Ledger) node.getReplica().getStateMachine();
-        CompletableFuture<?> result =
-                new ArchiveReader(exchange.getArchiver(node.getId()), () -> ledger, member -> true).startQuery(request);
+        CompletableFuture<?> result = new ArchiveReader(
+                        exchange.getArchiver(node.getId()), () -> ledger, member -> true)
+                .startQuery(request, account -> true);
         if (result == null) {
             return request.readResult(ledger);
         }

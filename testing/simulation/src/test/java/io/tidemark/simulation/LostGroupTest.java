@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.simulation.check.RandomSetting;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -75,7 +76,8 @@ class LostGroupTest extends ScriptedTest {
                 new Command.SetMarginRate("P", 2000));
         runForMs(100);
 
-        assertThat(exchange.getGateway(0).getView().findTokenHash("M0")).isEqualTo(TOKEN_HASH);
+        assertThat(RandomSetting.findTokenHash(exchange.getGateway(0).getView(), exchange.getReferenceData(), "M0"))
+                .isEqualTo(TOKEN_HASH);
         assertResponse(createBuy(0, 3, "100"), Reason.MAX_ORDER_SIZE);
         assertResponse(createBuy(0, 1, "100"), Reason.NONE);
         assertFunds("200", "0");
@@ -92,7 +94,8 @@ class LostGroupTest extends ScriptedTest {
         runForMs(100);
         healFaults();
 
-        assertThat(exchange.getGateway(0).getView().findTokenHash("NEW")).isEqualTo(OTHER_TOKEN_HASH);
+        assertThat(RandomSetting.findTokenHash(exchange.getGateway(0).getView(), exchange.getReferenceData(), "NEW"))
+                .isEqualTo(OTHER_TOKEN_HASH);
     }
 
     @ParameterizedTest
@@ -136,7 +139,8 @@ class LostGroupTest extends ScriptedTest {
         runForMs(12_000);
         assertCompletesAtOnce(new Command.AddMember("NEW", OTHER_TOKEN_HASH));
 
-        assertThat(exchange.getGateway(0).getView().findTokenHash("M1")).isEqualTo(TOKEN_HASH);
+        assertThat(RandomSetting.findTokenHash(exchange.getGateway(0).getView(), exchange.getReferenceData(), "M1"))
+                .isEqualTo(TOKEN_HASH);
         assertThat(change.isAnswered()).isFalse();
 
         healFaults();

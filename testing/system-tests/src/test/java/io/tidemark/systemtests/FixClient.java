@@ -65,7 +65,8 @@ public final class FixClient implements AutoCloseable {
 
     /**
      * Logs on and waits for the response. {@code senderCompId} must be unique among the open clients of this JVM. A
-     * {@code 141=Y} in {@code logonFields} resets the sequences once, and later connections continue them.
+     * {@code 141=Y} in {@code logonFields} resets the sequences once, and later connections continue them. A {@code member} that
+     * the credentials file lacks is taken as a token.
      */
     public static FixClient logOn(
             TestCluster cluster, int gateway, String member, String senderCompId, String... logonFields)
@@ -88,7 +89,7 @@ public final class FixClient implements AutoCloseable {
                         + cluster.getDirectory()
                                 .readCredentials()
                                 .getTokens(UserRole.MEMBER)
-                                .get(member));
+                                .getOrDefault(member, member));
         for (int index = 0; index < logonFields.length; index++) {
             settings.setString(sessionId, "LogonTag" + (index + 1), logonFields[index]);
         }

@@ -8,10 +8,15 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
+import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
 import io.tidemark.client.OrderEvent;
 import io.tidemark.client.core.ClientConfig;
+import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.ErrorCode;
@@ -28,7 +33,6 @@ import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceDataBuilder;
 import io.tidemark.reference.exchange.Exchange;
-import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.UserCredentials;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -182,11 +186,13 @@ class NodeProcessTest {
         assertThat(sendGet("/metrics", "added-token").statusCode()).isEqualTo(401);
         assertThat(sendGet("/metrics", getMemberToken("ALPHA")).statusCode()).isEqualTo(403);
 
-        Path file = cluster.getDirectory().topology().nodeCredentialsFile();
-        Files.writeString(
-                file,
-                Files.readString(file)
-                        .replace("[read_only]", "[read_only]\nadded = \"" + Tokens.hashToken("added-token") + "\""));
+        try (var operator = OperatorClient.connect(cluster.createOperatorConfig())) {
+            new RiskDesk(operator)
+                    .executeCommand(
+                            "added",
+                            new Command.AddUser(
+                                    null, "added", AccessRole.READ_ONLY, null, Tokens.hashToken("added-token")));
+        }
         waitUntil("the token is valid", () -> sendGet("/metrics", "added-token").statusCode() == 200);
         assertThat(sendGet("/metrics", "added-token").body())
                 .contains(

@@ -6,15 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Release;
-import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.server.config.NodeCredentials;
-import io.tidemark.server.config.Tokens;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.scenario.Preset;
 import io.tidemark.workload.generate.scenario.Scenario;
 import io.tidemark.workload.generate.scenario.WorkloadOptions;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,11 +73,10 @@ class ReadmeTest {
             cluster.runCommand("cluster", "stop").assertSuccess();
             Path path = cluster.getDirectory().path();
             runCommand(directory, "tar -C " + path + " -czf " + backup + " .");
-            String oldToken = cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR);
-            String newToken = new StringBuilder(oldToken).reverse().toString();
-            replaceText(path.resolve("credentials.toml"), oldToken, newToken);
-            replaceText(path.resolve("node-credentials.toml"), Tokens.hashToken(oldToken), Tokens.hashToken(newToken));
             cluster.startMissingNodes();
+            cluster.runCommand(
+                            "desk", "replace-user-token", "admin", "--token-output", directory.resolve("admin.token"))
+                    .assertSuccess();
             cluster.runCommand("cluster", "stop").assertSuccess();
 
             String commands = Pattern.compile("(?s)mkdir RESTORED.*?(?=```)")
@@ -103,10 +99,6 @@ class ReadmeTest {
                 new TestCluster(ClusterDirectory.open(restored)).close();
             }
         }
-    }
-
-    private static void replaceText(Path file, String oldText, String newText) throws IOException {
-        Files.writeString(file, Files.readString(file).replace(oldText, newText));
     }
 
     /** Only the directory and the ports are changed, so that tests can run side by side. */

@@ -9,6 +9,7 @@ import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.Order;
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
@@ -100,7 +101,8 @@ class RiskDeskApiTest {
                 router,
                 new ApiContext(
                         new UserSessions(topology, new CurrentAddresses(topology), "", null, new InputBudget(1, 1))),
-                topology.nodes().get(0).address());
+                topology.nodes().get(0).address(),
+                user -> UserInfo.create(user, 0, account -> ""));
         StaticFiles.addRoutes(router);
         assertThat(router.listRoutes())
                 .filteredOn(route -> route.contains("/api/"))
@@ -454,8 +456,9 @@ class RiskDeskApiTest {
         new ApiTestClient(nodes.get(0), "", Map.of()).expectStatus(401, method, path, "");
         boolean isAllowed = false;
         for (UserRole role : List.of(UserRole.MEMBER, UserRole.READ_ONLY, UserRole.OPERATOR)) {
-            isAllowed |= Codes.getCode(role).equals(leastRole);
-            boolean isReadOnlyChange = role == UserRole.READ_ONLY && !method.equals("GET");
+            isAllowed |= Codes.getCode(role).equals(leastRole.replace("risk", "read_only"));
+            boolean isReadOnlyChange =
+                    role == UserRole.READ_ONLY && (!method.equals("GET") || path.equals("/ledger-time"));
             ApiTestClient client = ApiTestClient.create(cluster, nodes.get(4), role);
             assertThat(client.sendRequest(method, ApiRouter.PREFIX + path, "").statusCode())
                     .as("%s %s as %s", method, path, role)

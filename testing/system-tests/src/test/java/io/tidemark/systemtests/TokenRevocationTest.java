@@ -4,12 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.OperatorClient;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.user.AccessRole;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.server.access.RevocationFile;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ProcessConfig;
-import io.tidemark.server.config.Tokens;
 import io.tidemark.server.config.Topology;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -17,7 +22,6 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -41,10 +45,7 @@ class TokenRevocationTest {
             String currentCredentials = Files.readString(file);
             String originalCredentials = currentCredentials.replace(
                     "[read_only]", "night-desk = \"" + Tokens.hashToken(REVOKED_TOKEN) + "\"\n[read_only]");
-            ClusterFiles.writeSecretFile(file, originalCredentials.getBytes(UTF_8));
-            waitForStatusCode(cluster, REVOKED_TOKEN, 200);
-            ClusterFiles.writeSecretFile(file, currentCredentials.getBytes(UTF_8));
-            waitForStatusCode(cluster, REVOKED_TOKEN, 401);
+            addAndRemoveOperator(cluster);
 
             cluster.runCommand("cluster", "stop").assertSuccess();
             ProcessConfig replacedNode = topology.processes().get(0);
@@ -66,12 +67,18 @@ class TokenRevocationTest {
     @Test
     void startWithARevokedOperatorTokenNamesTheCauseBeforeItsTimeout(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, EXCHANGE, "--shards=1", "--nodes=3")) {
-            String token = cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR);
-            Path file = cluster.getDirectory().topology().nodeCredentialsFile();
-            String credentials =
-                    Files.readString(file).replace(Tokens.hashToken(token), Tokens.hashToken("replacement"));
+            Path file = cluster.getDirectory().path().resolve(ClusterFiles.USER_CREDENTIALS_FILE);
+            byte[] outdatedCredentials = Files.readAllBytes(file);
+            assertThat(cluster.runCommand(
+                                    "desk",
+                                    "replace-user-token",
+                                    "admin",
+                                    "--token-output",
+                                    directory.resolve("admin.token"))
+                            .assertSuccess())
+                    .isEqualToIgnoringNewLines("Replace the token of user admin: completed");
             cluster.runCommand("cluster", "stop").assertSuccess();
-            ClusterFiles.writeSecretFile(file, credentials.getBytes(UTF_8));
+            ClusterFiles.writeSecretFile(file, outdatedCredentials);
 
             CommandResult result = cluster.runCommand("cluster", "start", "--timeout=60");
 
@@ -82,7 +89,7 @@ class TokenRevocationTest {
     }
 
     @Test
-    void editAppliesOnceItsModeIsCorrectedAndARestoreRevivesNoToken(@TempDir Path directory) throws Exception {
+    void restoreRevivesNoToken(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = TestCluster.start(directory, EXCHANGE, "--shards=1", "--nodes=3")) {
             Topology topology = cluster.getDirectory().topology();
             Path file = topology.nodeCredentialsFile();
@@ -90,24 +97,16 @@ class TokenRevocationTest {
             String currentCredentials = Files.readString(file);
             String originalCredentials = currentCredentials.replace(
                     "[read_only]", "night-desk = \"" + Tokens.hashToken(REVOKED_TOKEN) + "\"\n[read_only]");
-            ClusterFiles.writeSecretFile(file, originalCredentials.getBytes(UTF_8));
-            waitForStatusCode(cluster, REVOKED_TOKEN, 200);
-
-            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
-            Files.writeString(file, currentCredentials);
-            Path logFile = cluster.getDirectory()
-                    .path()
-                    .resolve("logs")
-                    .resolve(topology.processes().get(0).name() + ".log");
-            TestCluster.waitUntil(
-                    "the mode is refused", () -> Files.readString(logFile).contains("chmod 600"));
-            Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
-            waitForStatusCode(cluster, REVOKED_TOKEN, 401);
+            addAndRemoveOperator(cluster);
             cluster.runCommand("desk", "replace-token", "M", "--token-output", directory.resolve("m.token"))
                     .assertSuccess();
+            TestCluster.waitUntil(
+                    "the revocation is recorded",
+                    () -> Files.readString(file.resolveSibling(RevocationFile.FILE_NAME))
+                            .contains(Tokens.hashToken(memberToken)));
             cluster.runCommand("cluster", "stop").assertSuccess();
 
-            // The oldest possible backup: empty logs, and the credentials file before its edit.
+            // The oldest possible backup: empty logs, and a credentials file with both tokens.
             topology.processes()
                     .forEach(process -> IoUtil.delete(process.dataDirectory().toFile(), false));
             topology.nodes()
@@ -120,6 +119,17 @@ class TokenRevocationTest {
                 assertThat(readStatusCode(node, REVOKED_TOKEN)).isEqualTo(401);
             }
         }
+    }
+
+    private void addAndRemoveOperator(TestCluster cluster) throws Exception {
+        try (var operator = OperatorClient.connect(cluster.createOperatorConfig())) {
+            var addition =
+                    new Command.AddUser(null, "night-desk", AccessRole.OPERATOR, null, Tokens.hashToken(REVOKED_TOKEN));
+            new RiskDesk(operator).executeCommand("addition", addition);
+        }
+        waitForStatusCode(cluster, REVOKED_TOKEN, 200);
+        cluster.runCommand("desk", "remove-user", "night-desk").assertSuccess();
+        waitForStatusCode(cluster, REVOKED_TOKEN, 401);
     }
 
     private void waitForStatusCode(TestCluster cluster, String token, int expectedCode) throws Exception {

@@ -25,9 +25,11 @@ import org.agrona.DirectBuffer;
  * many entries, and that a barrier or the day's end follows the last cancel.
  */
 public final class TradingHalts {
+    private record KillSwitch(OrderSelection selection, boolean isOfMember) {}
+
     private final Engine engine;
     private final int[] firstUnfencedEpochs;
-    private final Set<OrderSelection> killSwitches = new HashSet<>();
+    private final Set<KillSwitch> killSwitches = new HashSet<>();
     private final FillReportDecoder fill = new FillReportDecoder();
     private boolean isClosingDay;
 
@@ -45,11 +47,12 @@ public final class TradingHalts {
             }
             case KillSwitchDecoder.TEMPLATE_ID -> {
                 KillSwitchDecoder message = Messages.wrapDecoder(new KillSwitchDecoder(), buffer, offset);
-                var selection = new OrderSelection(message.partyType(), message.party());
+                var killSwitch = new KillSwitch(
+                        new OrderSelection(message.partyType(), message.party()), message.ofMember() == Flag.TRUE);
                 if (message.engaged() == Flag.TRUE) {
-                    killSwitches.add(selection);
+                    killSwitches.add(killSwitch);
                 } else {
-                    killSwitches.remove(selection);
+                    killSwitches.remove(killSwitch);
                 }
             }
             case CloseDayDecoder.TEMPLATE_ID -> isClosingDay = true;
@@ -98,7 +101,10 @@ public final class TradingHalts {
             throw createViolation(
                     "trade " + report.tradeId() + " is outside the limits of contract " + contract.name());
         }
-        for (OrderSelection selection : killSwitches) {
+        
+
+        for (KillSwitch killSwitch : killSwitches) {
+            OrderSelection selection = killSwitch.selection();
             if (kind == Reason.NONE && selection.includesAccount(engine.getReferenceData(), report.account())) {
                 throw createViolation("trade " + report.tradeId() + " follows the kill switch of " + selection);
             }

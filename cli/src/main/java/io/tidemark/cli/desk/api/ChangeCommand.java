@@ -22,10 +22,17 @@ public abstract class ChangeCommand extends ApiCommand {
     private final DecisionStamp decision = DecisionStamp.create();
 
     public final void sendChange(ApiClient client, String method, String path, Object body) throws IOException {
-        JsonNode change = sendKeyedChange(
-                "--key",
-                ChangeRoutes.checkKey("--key", key),
-                () -> client.sendChange(method, path, key, body, decision.createHeaders(client)));
+        reportChange(sendKeyedChange("--key", key, () -> requestChange(client, method, path, body)));
+    }
+
+    protected final JsonNode requestChange(ApiClient client, String method, String path, Object body)
+            throws IOException {
+        return client.sendChange(
+                method, path, ChangeRoutes.checkKey("--key", key), body, decision.createHeaders(client));
+    }
+
+    /** Prints {@code change}, and throws unless it is in force everywhere. */
+    protected final void reportChange(JsonNode change) throws IOException {
         String status = change.get("status").asString();
         String detail = change.get("detail").asString();
         printResult(

@@ -3,6 +3,7 @@ package io.tidemark.cli.desk.api;
 import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Reads the field that the API adds to the response to a repeated key or transfer id. */
 public final class Repetitions {
@@ -12,6 +13,11 @@ public final class Repetitions {
 
     public static boolean isRepetition(JsonNode response) {
         return response.has(FIELD);
+    }
+
+    /** For a repetition that the command has made itself, and that its user takes for the first request. */
+    public static JsonNode removeRepetition(JsonNode response) {
+        return isSuperseded(response) ? response : ((ObjectNode) response).without(FIELD);
     }
 
     static boolean isSuperseded(JsonNode response) {

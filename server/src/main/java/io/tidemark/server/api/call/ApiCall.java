@@ -1,7 +1,5 @@
 package io.tidemark.server.api.call;
 
-import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
-
 import io.tidemark.client.desk.ClusterPage;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.Codes;
@@ -13,7 +11,6 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.http.HttpCall;
-import io.tidemark.server.http.HttpException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -55,13 +52,9 @@ public record ApiCall(HttpCall request, UserSession session, Endpoint replicaAdd
         return parseValue(name, getPathParameter(name), parser);
     }
 
-    /** Returns the member of the path, or ends the request with status 403 if it is not the calling member. */
+    /** Returns the member of the path, for which the router has checked the route's permission. */
     public String getMember() {
-        String member = getPathParameter("member");
-        if (!request.getPrincipal().canRead(member)) {
-            throw new HttpException(HTTP_FORBIDDEN, request.getPrincipal() + " may read only its own data");
-        }
-        return member;
+        return getPathParameter("member");
     }
 
     /** Refuses other query parameters than {@code names}, so that a misspelled filter is not ignored. */

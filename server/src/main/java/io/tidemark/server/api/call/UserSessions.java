@@ -3,6 +3,7 @@ package io.tidemark.server.api.call;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
@@ -80,7 +81,7 @@ public final class UserSessions implements AutoCloseable {
         return topology;
     }
 
-    public Response runAction(String token, Principal user, Action action) throws IOException {
+    public Response runAction(String token, User user, Action action) throws IOException {
         Usage usage = acquireSession(token, user);
         try {
             return action.createResponse(usage.session);
@@ -94,11 +95,13 @@ public final class UserSessions implements AutoCloseable {
         closeIdleSessions(0);
     }
 
-    private synchronized Usage acquireSession(String token, Principal user) throws IOException {
-        Usage usage = usagesByToken.get(token);
+    private synchronized Usage acquireSession(String token, User user) throws IOException {
+        // The nodes close the connections of a user whose role has changed.
+        String key = user.role() + " " + token;
+        Usage usage = usagesByToken.get(key);
         if (usage == null) {
-            usage = createSession(token, user);
-            usagesByToken.put(token, usage);
+            usage = createSession(token, Principal.createFor(user));
+            usagesByToken.put(key, usage);
         }
         usage.requestCount++;
         usage.reservation.setIdle(false);

@@ -2,6 +2,8 @@ package io.tidemark.simulation.check;
 
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.GroupView;
+import io.tidemark.protocol.user.User;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Product;
 import io.tidemark.simulation.SimulatedExchange;
@@ -35,10 +37,18 @@ public record RandomSetting(String name, BiPredicate<ReferenceData, UnaryOperato
         int index = exchange.getLayout().getIndexInRole(group);
         if (exchange.getLayout().getRole(group) == Role.GATEWAY) {
             var gateway = exchange.getGateway(index);
-            return condition.test(gateway.getReferenceData(), gateway.getView()::findTokenHash);
+            return condition.test(
+                    gateway.getReferenceData(),
+                    member -> findTokenHash(gateway.getView(), gateway.getReferenceData(), member));
         }
         var engine = exchange.getEngine(index);
-        return condition.test(engine.getReferenceData(), engine::findTokenHash);
+        return condition.test(
+                engine.getReferenceData(), member -> findTokenHash(engine, engine.getReferenceData(), member));
+    }
+
+    public static @Nullable String findTokenHash(GroupView view, ReferenceData data, String member) {
+        User user = view.getUsers().findById(data.findMember(member));
+        return user == null ? null : user.tokenHash();
     }
 
     private static RandomSetting createForProduct(String term, String product, Predicate<Product> condition) {

@@ -24,6 +24,7 @@ import io.tidemark.protocol.Release;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
@@ -31,15 +32,13 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.access.RevocationFile;
 import io.tidemark.server.config.ProcessConfig;
-import io.tidemark.server.config.RevocationFile;
-import io.tidemark.server.config.Tokens;
 import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +46,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Scanner;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,42 +95,28 @@ class UpgradeTest {
         }
     }
 
-    /** The edited line stands for the upgrade of later data, in which the earlier release had replaced the token again. */
+    /** The file has what a later release has revoked since the backup. */
     @Test
-    void restoredBackupOfAnEarlierReleaseRevivesNoReplacedToken(@TempDir Path workDirectory) throws Exception {
-        Path fixture = listFixtures().get(0);
-        String hash = Tokens.hashToken(LoadedExchange.REPLACED_TOKEN);
-        Path upgradedFile = workDirectory.resolve("upgraded").resolve(RevocationFile.FILE_NAME);
-        try (var cluster = new TestCluster(Fixtures.restoreCluster(fixture, workDirectory.resolve("upgraded")))) {
-            cluster.startMissingNodes();
-            TestCluster.waitUntil(
-                    "the token is recorded",
-                    () -> Files.readString(upgradedFile).contains(hash));
-        }
-
-        try (var cluster = new TestCluster(Fixtures.restoreCluster(fixture, workDirectory.resolve("restored")))) {
+    void restoredBackupOfAnEarlierReleaseRevivesNoRecordedToken(@TempDir Path workDirectory) throws Exception {
+        try (var cluster =
+                new TestCluster(Fixtures.restoreCluster(listFixtures().get(0), workDirectory.resolve("restored")))) {
             Files.writeString(
                     cluster.getDirectory().path().resolve(RevocationFile.FILE_NAME),
-                    Files.readString(upgradedFile)
-                            .replace("inherited ", "inherited 1")
-                            .replace(hash, Tokens.hashToken("later-token")));
+                    Tokens.hashToken(LoadedExchange.REPLACED_TOKEN));
             cluster.startMissingNodes();
 
             ClientConfig config = cluster.createOperatorConfig().withTokens(List.of(LoadedExchange.REPLACED_TOKEN));
-            TestCluster.waitUntil(
-                    "every replica refuses the token",
-                    () -> catchThrowable(() -> NodeProbe.fetchDirectory(config))
-                                    instanceof SessionRefusedException refusal
-                            && refusal.getErrorCode() == ErrorCode.AUTHENTICATION_FAILED);
+            assertThatThrownBy(() -> NodeProbe.fetchDirectory(config))
+                    .isInstanceOfSatisfying(
+                            SessionRefusedException.class,
+                            error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
         }
     }
 
-    /** The file says that later data had another token for each member, and then that the restored data is the latest. */
     @Test
-    void restoredGatewayRefusesAReplacedTokenBeforeShardZeroRuns(@TempDir Path workDirectory) throws Exception {
+    void upgradedGatewayKnowsAllTokensBeforeShardZeroRuns(@TempDir Path workDirectory) throws Exception {
         try (var cluster =
                 new TestCluster(Fixtures.restoreCluster(listFixtures().get(0), workDirectory.resolve("restored")))) {
-            writeLatestInheritedToken(cluster, "later-token");
             for (ProcessConfig config : cluster.getDirectory().topology().processes()) {
                 var process = new NodeProcess(cluster.getDirectory(), config);
                 if (process.listReplicas().stream().allMatch(replica -> replica.getGroup() == 0)) {
@@ -140,33 +124,15 @@ class UpgradeTest {
                 }
             }
             cluster.awaitLeader("gateway-0");
-            ClientConfig config = cluster.createOperatorConfig().withTokens(List.of(LoadedExchange.REPLACED_TOKEN));
 
-            Throwable refusal = catchThrowable(() -> NodeProbe.fetchDirectory(config));
-
-            assertThat(refusal)
-                    .as("the refusal of the replaced token")
-                    .isInstanceOfSatisfying(
-                            SessionRefusedException.class,
-                            error -> assertThat(error.getErrorCode()).isEqualTo(ErrorCode.LIMIT_EXCEEDED));
-
-            writeLatestInheritedToken(cluster, LoadedExchange.REPLACED_TOKEN);
             TestCluster.waitUntil(
-                    "the gateway accepts the token",
-                    () -> catchThrowable(() -> NodeProbe.fetchDirectory(config)) == null);
+                    "the gateway accepts the tokens of the file, and the one that a command has set",
+                    () -> catchThrowable(() -> NodeProbe.fetchDirectory(Fixtures.createConfigOfAllMembers(cluster)))
+                            == null);
+            assertThatThrownBy(() -> NodeProbe.fetchDirectory(cluster.createMemberConfig("M3")))
+                    .as("the file's token that a command has replaced")
+                    .isInstanceOf(SessionRefusedException.class);
         }
-    }
-
-    /** Lists {@code token} for every member. */
-    private static void writeLatestInheritedToken(TestCluster cluster, String token) throws IOException {
-        Files.write(
-                cluster.getDirectory().path().resolve(RevocationFile.FILE_NAME),
-                IntStream.range(0, 100)
-                        .mapToObj(member ->
-                                "inherited %s %s %s".formatted("9".repeat(18), member, Tokens.hashToken(token)))
-                        .toList(),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.APPEND);
     }
 
     /** Kills all nodes as soon as one leads, so that some groups have logged the upgrade and others have not. */

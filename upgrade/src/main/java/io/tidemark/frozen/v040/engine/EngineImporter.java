@@ -8,6 +8,7 @@ import io.tidemark.frozen.v040.escrow.StepPacer;
 import io.tidemark.frozen.v040.escrow.Uptime;
 import io.tidemark.frozen.v040.margin.settings.EarlyMessages;
 import io.tidemark.frozen.v040.margin.settings.ExchangeSettings;
+import io.tidemark.frozen.v040.margin.settings.SettingsSection;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -23,7 +24,7 @@ public final class EngineImporter {
             output.writeInt(epoch);
         }
         getField(engine, "uptime", Uptime.class).writeSnapshot(output);
-        getField(engine, "settings", ExchangeSettings.class).writeSnapshot(output);
+        SettingsSection.writeSnapshot(getField(engine, "settings", ExchangeSettings.class), output);
         getField(engine, "dayCloser", DayCloser.class).writeSnapshot(output);
         getField(engine, "requests", MarkRequests.class).writeSnapshot(output);
         HolderSection.writeSnapshot(getField(engine, "holder", Holder.class), output);

@@ -7,6 +7,7 @@ import io.tidemark.frozen.v040.escrow.HolderSection;
 import io.tidemark.frozen.v040.gateway.fix.FixAcceptor;
 import io.tidemark.frozen.v040.gateway.fix.FixSection;
 import io.tidemark.frozen.v040.margin.settings.ExchangeSettings;
+import io.tidemark.frozen.v040.margin.settings.SettingsSection;
 import io.tidemark.frozen.v040.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
@@ -19,7 +20,7 @@ public final class GatewayImporter {
     /** Writes the sections of the current snapshot. A section whose format is unchanged is written by its frozen class. */
     public static void writeSnapshot(Gateway gateway, DataOutput output) throws IOException {
         output.writeByte(Snapshots.STATE_VERSION);
-        getField(gateway, "settings", ExchangeSettings.class).writeSnapshot(output);
+        SettingsSection.writeSnapshot(getField(gateway, "settings", ExchangeSettings.class), output);
         HolderSection.writeSnapshot(getField(gateway, "holder", Holder.class), output);
         getField(gateway, "deduplicator", RequestDeduplicator.class).writeSnapshot(output);
         getField(gateway, "dispatcher", RequestDispatcher.class)

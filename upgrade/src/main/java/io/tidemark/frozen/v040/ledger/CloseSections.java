@@ -6,6 +6,7 @@ import io.tidemark.frozen.v040.escrow.LenderSection;
 import io.tidemark.frozen.v040.escrow.ResourceIds;
 import io.tidemark.frozen.v040.margin.LotChanges;
 import io.tidemark.frozen.v040.margin.PositionStore;
+import io.tidemark.frozen.v040.margin.settings.SettingsSection;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -50,7 +51,7 @@ final class CloseSections {
 
     void writeShard(DataOutput output) throws IOException {
         output.writeLong(shard.getNowNs());
-        shard.settings.writeSnapshot(output);
+        SettingsSection.writeSnapshot(shard.settings, output);
         LenderSection.writeLender(shard.lender, this::sumLosses, output);
         Snapshots.writeEach(output, List.of(LedgerCounter.values()), counter -> {
             output.writeUTF(counter.name());

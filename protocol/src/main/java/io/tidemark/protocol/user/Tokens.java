@@ -1,4 +1,4 @@
-package io.tidemark.server.config;
+package io.tidemark.protocol.user;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +9,9 @@ import java.util.HexFormat;
 
 /** Bearer tokens. They hold 192 random bits, so a fast hash without a salt is enough to store them. */
 public final class Tokens {
+    /** The hash of no bytes, which a shell computes from an unset variable. */
+    public static final String EMPTY_TOKEN_HASH = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
+
     private static final int TOKEN_BYTE_COUNT = 24;
     private static final SecureRandom RANDOM = new SecureRandom();
 

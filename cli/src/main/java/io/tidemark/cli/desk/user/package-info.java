@@ -1,0 +1,2 @@
+/** The desk's commands that manage users and tokens. */
+package io.tidemark.cli.desk.user;

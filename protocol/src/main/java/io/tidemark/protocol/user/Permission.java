@@ -1,0 +1,68 @@
+package io.tidemark.protocol.user;
+
+import static io.tidemark.protocol.user.AccessRole.MEMBER;
+import static io.tidemark.protocol.user.AccessRole.OPERATOR;
+import static io.tidemark.protocol.user.AccessRole.READ_ONLY;
+import static io.tidemark.protocol.user.AccessRole.RISK;
+import static io.tidemark.protocol.user.AccessRole.TRADER;
+import static io.tidemark.protocol.user.AccessRole.VIEWER;
+
+import io.tidemark.protocol.Codes;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a route, a frame or a request needs, with the roles that have it. A member's user has it for its own member alone. */
+public enum Permission {
+    /** Contracts, addresses and the user's own record. */
+    READ_MARKET(AccessRole.values()),
+    /** Orders, positions, fills and events, of the user's accounts. */
+    READ_ACCOUNTS(AccessRole.values()),
+    /** Funds, transfers and statements. They cover all accounts, so a user with a list of accounts lacks this permission. */
+    READ_FUNDS(OPERATOR, READ_ONLY, MEMBER, TRADER, RISK, VIEWER),
+    /** Users, kill switches and the history of commands. */
+    READ_CONTROLS(OPERATOR, READ_ONLY, RISK),
+    /** What concerns several members, or the nodes. */
+    READ_EXCHANGE(OPERATOR, READ_ONLY),
+    /** Requests to a gateway, for the user's accounts. */
+    TRADE(MEMBER, TRADER),
+    /** Cancel-all, for the user's accounts. */
+    CANCEL_ALL(OPERATOR, MEMBER, TRADER, RISK),
+    /** The commands that concern one member's users and controls. */
+    MANAGE_MEMBER(OPERATOR, RISK),
+    /** All other commands, transfers, marks and handovers. */
+    OPERATE(OPERATOR);
+
+    private final int roleBits;
+
+    Permission(AccessRole... roles) {
+        roleBits = Stream.of(roles).mapToInt(role -> 1 << role.ordinal()).sum();
+    }
+
+    /** Does not allocate. */
+    public boolean isGrantedTo(User user) {
+        return includesRole(user.role()) && (this != READ_FUNDS || user.accounts() == null);
+    }
+
+    /** {@code member} is null for all members, or for the exchange's own users. */
+    public boolean isGrantedTo(User user, @Nullable String member) {
+        return isGrantedTo(user) && (user.member() == null || user.member().equals(member));
+    }
+
+    /** Returns why {@code user} lacks this permission for some member. */
+    public String describeDenial(User user) {
+        if (isGrantedTo(user)) {
+            return "it is limited to its own member";
+        }
+        return includesRole(user.role())
+                ? "it is limited to some of the member's accounts"
+                : Stream.of(AccessRole.values())
+                        .filter(this::includesRole)
+                        .map(Codes::getCode)
+                        .collect(Collectors.joining(" or ", "that requires the role ", ""));
+    }
+
+    private boolean includesRole(AccessRole role) {
+        return (roleBits & 1 << role.ordinal()) != 0;
+    }
+}
