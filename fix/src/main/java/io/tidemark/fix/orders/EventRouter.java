@@ -55,7 +55,7 @@ public final class EventRouter {
         }
     }
 
-    /** Every session gets the fill, unsolicited. A bust's order has no other report, because its fill is reported as a trade cancel. */
+    /** Every session whose user has the account gets the fill, unsolicited. A bust's order has no other report, because its fill is reported as a trade cancel. */
     private void reportDeskOrder(List<FixSession> memberSessions, AccountEventDecoder event) {
         boolean isFill = event.eventType() == EventType.FILLED;
         boolean isBust = DeskOrderIds.getKind(event.orderId()) == Reason.TRADE_BUSTED;
@@ -64,7 +64,7 @@ public final class EventRouter {
             order.side = order.side == SideValues.Buy ? SideValues.Sell : SideValues.Buy;
         }
         for (FixSession session : memberSessions) {
-            if (isFill || (session.isDropCopy && !isBust)) {
+            if ((isFill || (session.isDropCopy && !isBust)) && hasAccount(session, event)) {
                 reports.sendExecution(session, order, /* origClOrdId= */ null, event);
             }
         }

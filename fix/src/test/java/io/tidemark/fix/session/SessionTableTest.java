@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fix.message.FixLimits;
 import io.tidemark.fix.state.FixSession;
 import io.tidemark.fix.store.StoredMessage;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.user.UserStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -17,9 +18,22 @@ class SessionTableTest {
     private long connectionCount;
 
     @Test
+    void eachUserHasItsOwnLimitWithinThatOfItsMember() {
+        int userCount = FixLimits.MAX_SESSIONS_PER_MEMBER / FixLimits.MAX_SESSIONS_PER_USER;
+        for (int number = 0; number < userCount; number++) {
+            for (int index = 0; index < FixLimits.MAX_SESSIONS_PER_USER; index++) {
+                assertThat(tryLogOn(UserIds.createId(0, number))).isTrue();
+            }
+            assertThat(tryLogOn(UserIds.createId(0, number))).isFalse();
+        }
+
+        assertThat(tryLogOn(UserIds.createId(0, userCount))).isFalse();
+    }
+
+    @Test
     void memberGetsItsGuaranteedSessionsOnAGatewayThatOthersHaveFilled() {
         for (int index = 0; index < FixLimits.MAX_SESSION_COUNT; index++) {
-            assertThat(tryLogOn(index / FixLimits.MAX_SESSIONS_PER_MEMBER)).isTrue();
+            assertThat(tryLogOn(index / FixLimits.MAX_SESSIONS_PER_USER)).isTrue();
         }
 
         assertThat(tryLogOn(LAST_MEMBER)).isTrue();

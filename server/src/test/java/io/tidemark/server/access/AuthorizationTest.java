@@ -34,7 +34,7 @@ class AuthorizationTest {
             operator member trader limited_trader risk | CancelAll, ListAwaitedGateways
             operator read_only risk | ListUsers, ListKillSwitches, ListChanges, GetChange, GetLedgerTime
             operator read_only | GetCounters, GetActivity, ListCreditChecks, GetIdleLots, ListWorkingLots, GetEngineProgress
-            operator read_only | GetTransfer, ListLimits, ListStatements, PreviewSettlement, ListLeads, GetLedgerProgress
+            operator read_only | GetTransfer, FindTrade, ListLimits, ListStatements, PreviewSettlement, ListLeads, GetLedgerProgress
             """);
 
     private static final Map<String, Set<String>> COMMANDS = TestUsers.parseTable("""
@@ -42,6 +42,7 @@ class AuthorizationTest {
             operator | SetMark, SetProductMark, SetLead, SetMarkVolume, ConfirmMarks, SetMarginRate, SetPositionLimit
             operator | SetMaxOrderQuantity, SetHalt, SetPriceLimits, AddListings, AddMember, AddAccounts, SetKillSwitch
             operator | SetCloseExemption, ReleaseGains, Settle, SetSpread, RemoveSpread, SetCalendarCharge
+            operator | Liquidate, EnterTrade, TransferPosition, BustTrade
             nobody | ImportUsers
             """);
 

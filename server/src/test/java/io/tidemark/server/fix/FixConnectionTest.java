@@ -1,5 +1,8 @@
 package io.tidemark.server.fix;
 
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.Prices;
+
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -516,6 +519,19 @@ class FixConnectionTest {
         assertThat(String.join("", vera.exchangeText(formatUserLogon("vera", "141=Y|"))))
                 .doesNotContain("|35=A|");
         assertThat(vera.connection.isClosing()).isTrue();
+    }
+
+    @Test
+    void enteredTradeReachesOnlyTheSessionsWithItsAccount() {
+        addTraders();
+        Client alice = logOnUser("alice", "");
+        Client bob = logOnUser("bob", "");
+
+        servers.executeCommand(new Command.EnterTrade(
+                "ESH7", 1, Prices.parse("100"), new Command.TradeSide("A3", Effect.OPEN), new Command.TradeSide("B1", Effect.OPEN)));
+
+        assertThat(bob.exchangeText("")).singleElement().asString().contains("|150=F|");
+        assertThat(alice.exchangeText("")).isEmpty();
     }
 
     @Test

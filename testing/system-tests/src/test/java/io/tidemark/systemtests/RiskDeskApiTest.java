@@ -386,7 +386,7 @@ class RiskDeskApiTest {
         TestCluster.waitUntil(
                 "the node accepts the token",
                 () -> readCredit.apply("NEW").output().contains("RECORDED_EQUITY"));
-        assertThat(readCredit.apply("FIRST").errorOutput()).contains("may read only its own data");
+        assertThat(readCredit.apply("FIRST").errorOutput()).contains("limited to its own member");
 
         assertThat(cluster.runCommand("desk", "replace-token", "NEW", "--token-output", tokenFile)
                         .errorOutput())
@@ -454,6 +454,8 @@ class RiskDeskApiTest {
     private static void checkRoles(String method, String template, String leastRole) throws Exception {
         String path = template.replace("{member}", "FIRST").replaceAll("\\{\\w+}", "1");
         new ApiTestClient(nodes.get(0), "", Map.of()).expectStatus(401, method, path, "");
+        // A removal needs no body, so it reaches the ledger.
+        List<Integer> permittedStatuses = method.equals("DELETE") ? List.of(422) : List.of(200, 400, 404);
         boolean isAllowed = false;
         for (UserRole role : List.of(UserRole.MEMBER, UserRole.READ_ONLY, UserRole.OPERATOR)) {
             isAllowed |= Codes.getCode(role).equals(leastRole.replace("risk", "read_only"));
@@ -462,7 +464,7 @@ class RiskDeskApiTest {
             ApiTestClient client = ApiTestClient.create(cluster, nodes.get(4), role);
             assertThat(client.sendRequest(method, ApiRouter.PREFIX + path, "").statusCode())
                     .as("%s %s as %s", method, path, role)
-                    .isIn(isAllowed && !isReadOnlyChange ? List.of(200, 400, 404) : List.of(403));
+                    .isIn(isAllowed && !isReadOnlyChange ? permittedStatuses : List.of(403));
             if (role == UserRole.MEMBER && path.contains("FIRST")) {
                 client.expectStatus(403, method, path.replace("FIRST", "LARGE"), "");
             }

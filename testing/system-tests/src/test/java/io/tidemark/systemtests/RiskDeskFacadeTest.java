@@ -23,6 +23,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.server.config.ClusterFiles;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -83,6 +84,7 @@ class RiskDeskFacadeTest {
             assertThat(desk.transferFunds(TransferType.WITHDRAW, "SELLER", 1, 1_020_00))
                     .isEqualTo(Reason.NONE);
             assertThat(desk.listChanges(Long.MAX_VALUE, 10))
+                    .filteredOn(change -> !change.actor().equals(ClusterFiles.NODE_CREDENTIALS_FILE))
                     .extracting(Change::key)
                     .as("the withdrawal, the settlement and the mark")
                     .containsExactly("1", "day-1", "");

@@ -125,6 +125,8 @@ public final class ChangeCheck implements CommitListener {
             replaceRestriction("order size of " + size.product(), call);
         } else if (command instanceof Command.SetKillSwitch killSwitch) {
             replaceRestriction("kill switch of " + killSwitch.scope() + " " + killSwitch.id(), call);
+        } else if (command instanceof Command.SetMemberKillSwitch killSwitch) {
+            replaceRestriction("own kill switch of " + killSwitch.member() + " " + killSwitch.account(), call);
         } else if (command instanceof Command.SetHalt halt) {
             replaceRestriction("halt of " + halt.product(), call);
         } else if (command instanceof Command.Settle settle && settle.expiries() != null) {
@@ -152,6 +154,12 @@ public final class ChangeCheck implements CommitListener {
         if (command instanceof Command.Settle settle) {
             return Objects.requireNonNull(settle.expiries()).stream()
                     .anyMatch(expiry -> data.requireContract(expiry.contract()) == order.contract());
+        }
+        if (command instanceof Command.SetMemberKillSwitch memberSwitch) {
+            return memberSwitch.engaged()
+                    && (memberSwitch.account() == null
+                            ? data.getAccountMember(order.account()) == data.requireMember(memberSwitch.member())
+                            : order.account() == data.requireAccount(memberSwitch.account()));
         }
         var killSwitch = (Command.SetKillSwitch) command;
         return killSwitch.engaged()

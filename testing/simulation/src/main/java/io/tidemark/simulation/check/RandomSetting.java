@@ -33,6 +33,14 @@ public record RandomSetting(String name, BiPredicate<ReferenceData, UnaryOperato
         return null;
     }
 
+    /** Returns whether {@code command} completes only once every gateway has it. */
+    public static boolean mayRevokeAccess(Command command) {
+        return command instanceof Command.SetMemberToken
+                || command instanceof Command.SetUserToken
+                || command instanceof Command.ChangeUser
+                || command instanceof Command.RemoveUser;
+    }
+
     public boolean isAppliedAt(SimulatedExchange exchange, int group) {
         int index = exchange.getLayout().getIndexInRole(group);
         if (exchange.getLayout().getRole(group) == Role.GATEWAY) {

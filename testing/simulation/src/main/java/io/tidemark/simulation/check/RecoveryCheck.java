@@ -3,9 +3,12 @@ package io.tidemark.simulation.check;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.PortfolioCalculator;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
@@ -72,7 +75,29 @@ public final class RecoveryCheck {
             verifyWithdrawal(member, exchange.getAvailableFunds(member));
         }
         verifyOrdersAreDecided();
+        verifyUsers();
         exchange.getCluster().getNodes().forEach(this::verifyReplicaState);
+    }
+
+    private void verifyUsers() {
+        GroupLayout layout = exchange.getLayout();
+        List<String> expectedUsers = describeUsers(exchange.getLedger(LedgerRequest.AUTHORITY_SHARD));
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            int index = layout.getIndexInRole(group);
+            GroupView view = switch (layout.getRole(group)) {
+                case GATEWAY -> exchange.getGateway(index).getView();
+                case ENGINE -> exchange.getEngine(index);
+                case LEDGER -> exchange.getLedger(index);
+            };
+            checkEqual("users of " + layout.getGroupName(group), describeUsers(view), expectedUsers);
+        }
+    }
+
+    private static List<String> describeUsers(GroupView view) {
+        return view.getUsers().listUsers(user -> true).stream()
+                .map(user -> user.id() + " " + user.tokenHash() + " "
+                        + UserInfo.create(user, Integer.MAX_VALUE, Integer::toString))
+                .toList();
     }
 
     private void cancelLiveOrders() {

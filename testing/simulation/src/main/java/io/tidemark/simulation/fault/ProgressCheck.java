@@ -125,7 +125,7 @@ final class ProgressCheck {
                             || topology.countLinks(gateway, Role.ENGINE, SimulatedTopology.Link.CONNECTED)
                                     == layout.engineCount());
         }
-        return !(command instanceof Command.SetMemberToken)
+        return !RandomSetting.mayRevokeAccess(command)
                 || layout.listGroups(Role.GATEWAY).allMatch(gateway -> topology.isConnected(authorityGroup, gateway));
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.simulation.fault;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.user.AccessRole;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -63,6 +64,7 @@ final class RandomWorkload {
 
     void enableSettingChanges() {
         addGenerator(1, this::drawTokenChange);
+        addGenerator(1, this::drawUserChange);
         addGenerator(1, this::drawOrderSizeChange);
     }
 
@@ -71,6 +73,26 @@ final class RandomWorkload {
         String tokenHash = HexFormat.of().toHexDigits(random.nextLong()).repeat(4);
         return new SimulatedRequest.OperatorCommand(
                 "change-" + ++lastId, new Command.SetMemberToken(member, tokenHash));
+    }
+
+    /** Each member has one name, so that the commands often meet. Many are rejected. */
+    private SimulatedRequest.OperatorCommand drawUserChange() {
+        int account = random.nextInt(data.getAccountCount());
+        String member = data.getMember(data.getAccountMember(account)).name();
+        List<String> accounts = List.of(data.getAccountName(account));
+        String tokenHash = HexFormat.of().toHexDigits(random.nextLong()).repeat(4);
+        Command command = switch (random.nextInt(6)) {
+            case 0, 1 -> new Command.AddUser(member, "user", AccessRole.TRADER, accounts, tokenHash);
+            case 2 ->
+                new Command.ChangeUser(
+                        member, "user", random.nextBoolean() ? AccessRole.VIEWER : AccessRole.TRADER, accounts, null);
+            case 3 -> new Command.SetUserToken(member, "user", tokenHash);
+            case 4 -> new Command.RemoveUser(member, "user");
+            default ->
+                new Command.SetMemberKillSwitch(
+                        member, random.nextBoolean() ? accounts.get(0) : null, random.nextInt(4) == 0);
+        };
+        return new SimulatedRequest.OperatorCommand("change-" + ++lastId, command);
     }
 
     SimulatedRequest.OperatorCommand drawOrderSizeChange() {
