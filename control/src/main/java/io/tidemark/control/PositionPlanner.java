@@ -1,6 +1,6 @@
 package io.tidemark.control;
 
-import static io.tidemark.control.CommandDescriptions.formatName;
+import static io.tidemark.reference.model.Bounds.formatName;
 
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;

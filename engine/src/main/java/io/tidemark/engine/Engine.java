@@ -517,7 +517,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     cancels.cancelBlockedOrders(selection);
                 }
             }
-            
 
             case MemberTokenDecoder.TEMPLATE_ID,
                     TokenStatusDecoder.TEMPLATE_ID,
@@ -525,8 +524,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     UserRemovalDecoder.TEMPLATE_ID,
                     UsersImportedDecoder.TEMPLATE_ID -> settings.applyUserMessage(buffer, offset);
             case CloseDayDecoder.TEMPLATE_ID -> {
- corrections.expireCorrections();
- dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
+                corrections.expireCorrections();
+                dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
                         .tradingDay());
             }
             case DayClosedDecoder.TEMPLATE_ID ->

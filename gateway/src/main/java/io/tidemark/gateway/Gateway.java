@@ -63,7 +63,6 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.RetiredMessages;
-import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.MessageSink;

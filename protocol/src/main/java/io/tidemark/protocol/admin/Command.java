@@ -7,9 +7,9 @@ import io.tidemark.protocol.admin.FixedPoint.Cents;
 import io.tidemark.protocol.admin.FixedPoint.Price;
 import io.tidemark.protocol.admin.FixedPoint.Rate;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.AccessRole;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
-import io.tidemark.protocol.user.AccessRole;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

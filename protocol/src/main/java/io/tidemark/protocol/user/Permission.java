@@ -8,8 +8,10 @@ import static io.tidemark.protocol.user.AccessRole.TRADER;
 import static io.tidemark.protocol.user.AccessRole.VIEWER;
 
 import io.tidemark.protocol.Codes;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a route, a frame or a request needs, with the roles that have it. A member's user has it for its own member alone. */
@@ -33,15 +35,17 @@ public enum Permission {
     /** All other commands, transfers, marks and handovers. */
     OPERATE(OPERATOR);
 
-    private final int roleBits;
+    // An EnumSet is a bit mask, and this one is never modified.
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final Set<AccessRole> roles;
 
     Permission(AccessRole... roles) {
-        roleBits = Stream.of(roles).mapToInt(role -> 1 << role.ordinal()).sum();
+        this.roles = EnumSet.copyOf(List.of(roles));
     }
 
     /** Does not allocate. */
     public boolean isGrantedTo(User user) {
-        return includesRole(user.role()) && (this != READ_FUNDS || user.accounts() == null);
+        return roles.contains(user.role()) && (this != READ_FUNDS || user.accounts() == null);
     }
 
     /** {@code member} is null for all members, or for the exchange's own users. */
@@ -54,15 +58,8 @@ public enum Permission {
         if (isGrantedTo(user)) {
             return "it is limited to its own member";
         }
-        return includesRole(user.role())
+        return roles.contains(user.role())
                 ? "it is limited to some of the member's accounts"
-                : Stream.of(AccessRole.values())
-                        .filter(this::includesRole)
-                        .map(Codes::getCode)
-                        .collect(Collectors.joining(" or ", "that requires the role ", ""));
-    }
-
-    private boolean includesRole(AccessRole role) {
-        return (roleBits & 1 << role.ordinal()) != 0;
+                : roles.stream().map(Codes::getCode).collect(Collectors.joining(" or ", "that requires the role ", ""));
     }
 }

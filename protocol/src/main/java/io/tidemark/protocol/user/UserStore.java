@@ -75,13 +75,9 @@ public final class UserStore {
                         ? previous
                         : User.createForMember(token.member(), name, User.NO_TOKEN);
             }
-            case TokenStatusDecoder.TEMPLATE_ID -> {
-                String hash = Messages.wrapDecoder(new TokenStatusDecoder(), buffer, offset)
-                        .tokenHash();
-                User user = findByTokenHash(hash);
-                revokeHash(hash);
-                yield user == null ? null : putUser(user.withTokenHash(User.NO_TOKEN));
-            }
+            case TokenStatusDecoder.TEMPLATE_ID ->
+                revokeToken(Messages.wrapDecoder(new TokenStatusDecoder(), buffer, offset)
+                        .tokenHash());
             case UsersImportedDecoder.TEMPLATE_ID -> {
                 fileRevision = Messages.wrapDecoder(new UsersImportedDecoder(), buffer, offset)
                         .fileRevision();
@@ -204,6 +200,12 @@ public final class UserStore {
             usersByTokenHash.put(user.tokenHash(), user);
         }
         return previous;
+    }
+
+    private @Nullable User revokeToken(String tokenHash) {
+        User user = findByTokenHash(tokenHash);
+        revokeHash(tokenHash);
+        return user == null ? null : putUser(user.withTokenHash(User.NO_TOKEN));
     }
 
     private void revokeHash(String tokenHash) {

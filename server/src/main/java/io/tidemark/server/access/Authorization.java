@@ -146,7 +146,8 @@ public final class Authorization {
                 || request instanceof AdminRequest.GetIdleLots
                 || request instanceof AdminRequest.ListWorkingLots
                 || request instanceof AdminRequest.GetEngineProgress
-                || request instanceof LedgerRequest.GetTransfer || request instanceof LedgerRequest.FindTrade
+                || request instanceof LedgerRequest.GetTransfer
+                || request instanceof LedgerRequest.FindTrade
                 || request instanceof LedgerRequest.ListLimits
                 || request instanceof LedgerRequest.ListStatements
                 || request instanceof LedgerRequest.PreviewSettlement

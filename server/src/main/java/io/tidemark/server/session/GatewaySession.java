@@ -5,7 +5,6 @@ import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.user.Permission;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
-import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.events.EarlierClientSink;
 import io.tidemark.server.events.EventStream;
 import io.tidemark.server.session.client.Client;

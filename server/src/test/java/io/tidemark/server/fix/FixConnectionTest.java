@@ -1,17 +1,16 @@
 package io.tidemark.server.fix;
 
-import io.tidemark.protocol.wire.Effect;
-import io.tidemark.protocol.Prices;
-
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.fix.message.MessageFields;
+import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.protocol.user.AccessRole;
 import io.tidemark.protocol.user.Tokens;
+import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.SimulatedServers;
@@ -528,7 +527,11 @@ class FixConnectionTest {
         Client bob = logOnUser("bob", "");
 
         servers.executeCommand(new Command.EnterTrade(
-                "ESH7", 1, Prices.parse("100"), new Command.TradeSide("A3", Effect.OPEN), new Command.TradeSide("B1", Effect.OPEN)));
+                "ESH7",
+                1,
+                Prices.parse("100"),
+                new Command.TradeSide("A3", Effect.OPEN),
+                new Command.TradeSide("B1", Effect.OPEN)));
 
         assertThat(bob.exchangeText("")).singleElement().asString().contains("|150=F|");
         assertThat(alice.exchangeText("")).isEmpty();

@@ -101,7 +101,6 @@ public final class TradingHalts {
             throw createViolation(
                     "trade " + report.tradeId() + " is outside the limits of contract " + contract.name());
         }
-        
 
         for (KillSwitch killSwitch : killSwitches) {
             OrderSelection selection = killSwitch.selection();
