@@ -43,16 +43,16 @@ class LauncherTest {
 
     /** B531 */
     @ParameterizedTest
-    @ValueSource(strings = {"verifier", "model"})
+    @ValueSource(strings = {"verifier", "model", "benchmarks"})
     void archiveHasTheJarThatARunScriptStarts(String module) throws Exception {
         Path script = Files.createDirectory(home.resolve(module)).resolve("run");
         Files.copy(Path.of("../..", module, "run"), script, StandardCopyOption.COPY_ATTRIBUTES);
         String jarName = "tidemark-" + module + ".jar";
 
         assertThat(runProgram(script, 0)).endsWith("-jar\n" + home.resolve(jarName) + "\ntwo words\n");
-        assertThat(Path.of("../../cli/src/assembly/archive.xml"))
+        assertThat(Path.of("../../release/src/assembly/archive.xml"))
                 .content()
-                .contains(module + "/run<", ">" + jarName + "<");
+                .contains("<outputDirectory>" + module + "<", ">" + jarName + "<");
     }
 
     @Test

@@ -10,6 +10,8 @@ import io.tidemark.client.desk.MemberFigures;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.protocol.wire.UserRole;
@@ -31,6 +33,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -221,7 +224,12 @@ final class FaultRun implements AutoCloseable {
         return reason == Reason.NONE;
     }
 
-    private void checkLastCentIsWithdrawable() throws IOException {
+    /** A {@code SetMark} confirms no move that the lead has made just before it, so only the desk's confirmation frees every cent. */
+    private void checkLastCentIsWithdrawable() throws Exception {
+        Change confirmation =
+                new RiskDesk(operator).executeCommand(UUID.randomUUID().toString(), new Command.ConfirmMarks(null));
+        assertThat(confirmation.status()).isEqualTo(Change.Status.COMPLETED);
+        awaitDelivery();
         List<MemberFigures> members =
                 listMembers().stream().filter(member -> member.available() > 0).toList();
         assertThat(transferAvailable(TransferType.WITHDRAW, members, 1)).containsOnly(Reason.INSUFFICIENT_FUNDS);
