@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.fix.message.FixLimits;
 import io.tidemark.fix.state.FixSession;
 import io.tidemark.fix.store.StoredMessage;
+import io.tidemark.protocol.base.UserIds;
+import io.tidemark.protocol.user.UserStore;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
@@ -16,9 +18,22 @@ class SessionTableTest {
     private long connectionCount;
 
     @Test
+    void eachUserHasItsOwnLimitWithinThatOfItsMember() {
+        int userCount = FixLimits.MAX_SESSIONS_PER_MEMBER / FixLimits.MAX_SESSIONS_PER_USER;
+        for (int number = 0; number < userCount; number++) {
+            for (int index = 0; index < FixLimits.MAX_SESSIONS_PER_USER; index++) {
+                assertThat(tryLogOn(UserIds.createId(0, number))).isTrue();
+            }
+            assertThat(tryLogOn(UserIds.createId(0, number))).isFalse();
+        }
+
+        assertThat(tryLogOn(UserIds.createId(0, userCount))).isFalse();
+    }
+
+    @Test
     void memberGetsItsGuaranteedSessionsOnAGatewayThatOthersHaveFilled() {
         for (int index = 0; index < FixLimits.MAX_SESSION_COUNT; index++) {
-            assertThat(tryLogOn(index / FixLimits.MAX_SESSIONS_PER_MEMBER)).isTrue();
+            assertThat(tryLogOn(index / FixLimits.MAX_SESSIONS_PER_USER)).isTrue();
         }
 
         assertThat(tryLogOn(LAST_MEMBER)).isTrue();
@@ -29,8 +44,8 @@ class SessionTableTest {
 
     @Test
     void messagesBehindGapsShareOneLimitThatSparesAQuietSession() {
-        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
-        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK");
+        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK", new UserStore());
+        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK", new UserStore());
         quiet.inbound.addWaitingMessage(2, new byte[100]);
 
         for (int seqNum = 2; seqNum < 2_000; seqNum++) {
@@ -44,8 +59,8 @@ class SessionTableTest {
 
     @Test
     void fillsShareOneLimitThatSparesAQuietSession() {
-        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK");
-        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK");
+        FixSession quiet = table.findOrCreate(0, "QUIET", "TIDEMARK", new UserStore());
+        FixSession busy = table.findOrCreate(1, "BUSY", "TIDEMARK", new UserStore());
         var fill =
                 ByteBuffer.wrap(("37=1\u0001150=F\u000158=" + "x".repeat(1_000)).getBytes(StandardCharsets.US_ASCII));
         quiet.store.append('8', 0, fill);
@@ -69,7 +84,7 @@ class SessionTableTest {
 
     private boolean tryLogOn(int member) {
         long connectionId = ++connectionCount;
-        FixSession session = table.findOrCreate(member, "SENDER" + connectionId, "TIDEMARK");
+        FixSession session = table.findOrCreate(member, "SENDER" + connectionId, "TIDEMARK", new UserStore());
         if (session != null) {
             table.setConnection(session, connectionId);
         }

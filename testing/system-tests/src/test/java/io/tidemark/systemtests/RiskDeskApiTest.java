@@ -9,6 +9,7 @@ import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.Order;
 import io.tidemark.protocol.Codes;
+import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
@@ -100,7 +101,8 @@ class RiskDeskApiTest {
                 router,
                 new ApiContext(
                         new UserSessions(topology, new CurrentAddresses(topology), "", null, new InputBudget(1, 1))),
-                topology.nodes().get(0).address());
+                topology.nodes().get(0).address(),
+                user -> UserInfo.create(user, 0, account -> ""));
         StaticFiles.addRoutes(router);
         assertThat(router.listRoutes())
                 .filteredOn(route -> route.contains("/api/"))
@@ -384,7 +386,7 @@ class RiskDeskApiTest {
         TestCluster.waitUntil(
                 "the node accepts the token",
                 () -> readCredit.apply("NEW").output().contains("RECORDED_EQUITY"));
-        assertThat(readCredit.apply("FIRST").errorOutput()).contains("may read only its own data");
+        assertThat(readCredit.apply("FIRST").errorOutput()).contains("limited to its own member");
 
         assertThat(cluster.runCommand("desk", "replace-token", "NEW", "--token-output", tokenFile)
                         .errorOutput())
@@ -452,14 +454,17 @@ class RiskDeskApiTest {
     private static void checkRoles(String method, String template, String leastRole) throws Exception {
         String path = template.replace("{member}", "FIRST").replaceAll("\\{\\w+}", "1");
         new ApiTestClient(nodes.get(0), "", Map.of()).expectStatus(401, method, path, "");
+        // A removal needs no body, so it reaches the ledger.
+        List<Integer> permittedStatuses = method.equals("DELETE") ? List.of(422) : List.of(200, 400, 404);
         boolean isAllowed = false;
         for (UserRole role : List.of(UserRole.MEMBER, UserRole.READ_ONLY, UserRole.OPERATOR)) {
-            isAllowed |= Codes.getCode(role).equals(leastRole);
-            boolean isReadOnlyChange = role == UserRole.READ_ONLY && !method.equals("GET");
+            isAllowed |= Codes.getCode(role).equals(leastRole.replace("risk", "read_only"));
+            boolean isReadOnlyChange =
+                    role == UserRole.READ_ONLY && (!method.equals("GET") || path.equals("/ledger-time"));
             ApiTestClient client = ApiTestClient.create(cluster, nodes.get(4), role);
             assertThat(client.sendRequest(method, ApiRouter.PREFIX + path, "").statusCode())
                     .as("%s %s as %s", method, path, role)
-                    .isIn(isAllowed && !isReadOnlyChange ? List.of(200, 400, 404) : List.of(403));
+                    .isIn(isAllowed && !isReadOnlyChange ? permittedStatuses : List.of(403));
             if (role == UserRole.MEMBER && path.contains("FIRST")) {
                 client.expectStatus(403, method, path.replace("FIRST", "LARGE"), "");
             }
