@@ -121,7 +121,7 @@ public final class OrderLifecycle {
             order.isUndecided = true;
             order.requestId = request.requestId;
             engines.sendPlace(order, protectionPrice, refusal);
-            account.addUndecidedOrder(order);
+            orders.addUndecidedOrder(order, account);
             addProvisional(order, account, order.frozen);
         }
     }
@@ -207,7 +207,7 @@ public final class OrderLifecycle {
     /** Accepts the order for which its engine has reserved lots, or has the engine release them. */
     public void onLotsReserved(LotsReservedDecoder reservation) {
         AccountState account = accounts.getAccount(reservation.account());
-        Order order = account.findReservedOrder(reservation);
+        Order order = orders.findReservedOrder(reservation);
         if (order == null) {
             engines.sendRelease(reservation);
         } else {
@@ -322,7 +322,7 @@ public final class OrderLifecycle {
         Invariant.check(order.isUndecided, "an engine decides an order once", order.key);
         long frozenCents = order.lotMargin * order.quantity;
         order.isUndecided = false;
-        account.removeUndecidedOrder(order);
+        orders.removeUndecidedOrder(order, account);
         addProvisional(order, account, -frozenCents);
         return frozenCents;
     }

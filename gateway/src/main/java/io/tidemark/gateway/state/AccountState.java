@@ -1,7 +1,6 @@
 package io.tidemark.gateway.state;
 
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.MarginMath;
 import java.io.DataInput;
@@ -153,22 +152,7 @@ public final class AccountState {
         return true;
     }
 
-    /** Returns the oldest undecided order that matches {@code reservation}. The engine gives its lots to the same one. */
-    public @Nullable Order findReservedOrder(LotsReservedDecoder reservation) {
-        Order oldest = null;
-        for (Order order = lastUndecidedOrder; order != null; order = order.previousUndecided) {
-            if (order.getReservableRequestId() == reservation.requestId()
-                    && order.epoch == reservation.epoch()
-                    && order.contract == reservation.contract()
-                    && order.quantity == reservation.quantity()
-                    && order.getSide() == reservation.side()) {
-                oldest = order;
-            }
-        }
-        return oldest;
-    }
-
-    public void addUndecidedOrder(Order order) {
+    void addUndecidedOrder(Order order) {
         if (order.orderId > 0) {
             order.previousUndecided = lastUndecidedOrder;
             if (lastUndecidedOrder != null) {
@@ -178,7 +162,7 @@ public final class AccountState {
         }
     }
 
-    public void removeUndecidedOrder(Order order) {
+    void removeUndecidedOrder(Order order) {
         if (order.previousUndecided != null) {
             order.previousUndecided.nextUndecided = order.nextUndecided;
         }

@@ -97,6 +97,10 @@ public final class Order implements GatewayLookup.OrderState {
     @Nullable
     Order nextUndecided;
 
+    /** Owned by {@link ReservableOrders}. */
+    @Nullable
+    Order nextReservable;
+
     private short cancelReason;
 
     // The value of the fills can exceed 64 bits, so it is kept as its quotient and remainder by filledQuantity.

@@ -2,6 +2,7 @@ package io.tidemark.gateway.state;
 
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.KeyedHash;
+import io.tidemark.protocol.wire.LotsReservedDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -49,6 +50,7 @@ public final class OrderTable {
     private Order[] orders = {};
 
     private final AccountOrders accountOrders = new AccountOrders();
+    private final ReservableOrders reservableOrders = new ReservableOrders();
 
     private int[] buckets = new int[INITIAL_BUCKET_COUNT];
     /** A stack, because the slot that was freed last is the most likely to be in the cache. */
@@ -136,6 +138,25 @@ public final class OrderTable {
             slot = order.nextInBucket;
         }
         return null;
+    }
+
+    /** The order's request id must stay until {@link #removeUndecidedOrder}. */
+    public void addUndecidedOrder(Order order, AccountState account) {
+        account.addUndecidedOrder(order);
+        if (order.orderId > 0) {
+            reservableOrders.addOrder(order);
+        }
+    }
+
+    public void removeUndecidedOrder(Order order, AccountState account) {
+        account.removeUndecidedOrder(order);
+        if (order.orderId > 0) {
+            reservableOrders.removeOrder(order);
+        }
+    }
+
+    public @Nullable Order findReservedOrder(LotsReservedDecoder reservation) {
+        return reservableOrders.findOrder(reservation);
     }
 
     /** Returns the order to the pool. */
@@ -279,7 +300,7 @@ public final class OrderTable {
             AccountState account = accounts.getAccount(order.account);
             linkOrder(order, account);
             if (order.isUndecided) {
-                account.addUndecidedOrder(order);
+                addUndecidedOrder(order, account);
             }
         }
     }
