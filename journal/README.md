@@ -8,6 +8,7 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Allocation policy](allocation-policy.md)
 - [Slices of position limits at the engines](engine-slices.md)
 - [Reservations of lots on arrival](reservations.md)
+- [Missed slices, and the parallel accept](missed-slices.md)
 - [What proves that a queue needs more credit than exists](shortage-bound.md)
 - [Moving credit when a hop takes 20 ms](slow-refills.md)
 - [Slices that outlast a stall](stalls.md)

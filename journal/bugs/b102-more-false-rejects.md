@@ -29,3 +29,8 @@ The 30 seeds of short-lived quotes have 65 false rejects, 52 of them blocked rep
 What is left at full size comes from CPU time, above all in the first second. docs/performance.md has the figures.
 One run of 60 s had 117 false rejects in 100,000. My guess that some cost grows during a run was probably wrong: in a profile, a shard's CPU time grew only by 9%, while the gateways took 35 to 50% more than in 0.3.0, mostly for reserves.
 In runs of 60 s, 0.3.0 misses the limit too, by less. Nothing was tuned.
+
+## Release 0.5.0
+
+[Missed slices](../missed-slices.md#false-rejects) has the classes and the options. The case with short-lived quotes is still expected to fail: it allows 1 false reject in each of five seeds, and the mean is about 2.3.
+Nearly all are replaces that wait behind a parked order in their contract. Thirteen settings of the constants gave 13 to 49 in ten seeds, against 25, and letting new orders overtake gave 14.
