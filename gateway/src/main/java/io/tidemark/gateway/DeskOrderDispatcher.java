@@ -2,10 +2,10 @@ package io.tidemark.gateway;
 
 import io.tidemark.gateway.check.ParkedRequests;
 import io.tidemark.gateway.credit.EngineChannels;
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.Contracts;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.protocol.wire.DeskOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 

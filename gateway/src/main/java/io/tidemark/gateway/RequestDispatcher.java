@@ -9,9 +9,9 @@ import io.tidemark.gateway.check.ParkedRequests;
 import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.order.RetractedOrders;
 import io.tidemark.gateway.prefetch.Prefetcher;
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
@@ -36,7 +36,7 @@ final class RequestDispatcher {
     private final RequestDeduplicator deduplicator;
     private final Prefetcher prefetcher;
     private final RequestDeduplicator.RequestHandler batchHandler = this::dispatchFromBatch;
-    private final RetractedOrders retractedOrders = new RetractedOrders();
+    private final RetractedOrders retractedOrders;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
     private final CancelOrderDecoder cancel = new CancelOrderDecoder();
@@ -50,26 +50,20 @@ final class RequestDispatcher {
     private int batchUserId;
 
     RequestDispatcher(
-            RequestDeduplicator deduplicator,
+            CoreComponents core,
+            PathComponents path,
+            CancelComponents cancels,
             Prefetcher prefetcher,
-            AccountStates accounts,
-            LoadShedder shedder,
-            ParkedRequests parkedRequests,
-            Cancellations cancellations,
-            MassCancels massCancels,
             GatewayListener listener) {
-        this.deduplicator = deduplicator;
+        deduplicator = core.deduplicator;
+        accounts = core.accounts;
+        shedder = path.shedder;
+        parkedRequests = path.parkedRequests;
+        retractedOrders = path.retractedOrders;
+        cancellations = cancels.cancellations;
+        massCancels = cancels.massCancels;
         this.prefetcher = prefetcher;
-        this.accounts = accounts;
-        this.shedder = shedder;
-        this.parkedRequests = parkedRequests;
-        this.cancellations = cancellations;
-        this.massCancels = massCancels;
         this.listener = listener;
-    }
-
-    RetractedOrders getRetractedOrders() {
-        return retractedOrders;
     }
 
     void dispatchBatch(DirectBuffer buffer, int offset, int length) {

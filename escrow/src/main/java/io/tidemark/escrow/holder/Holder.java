@@ -1,6 +1,5 @@
 package io.tidemark.escrow.holder;
 
-import io.tidemark.escrow.holder.ParkedClaims.Claim;
 import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.RefillTime;
@@ -23,6 +22,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The basic tier of the escrow: the slices of one gateway or engine. It is part of that group's replicated state, so a
@@ -37,7 +37,7 @@ public final class Holder {
     private final int group;
     private final OpeningAllocation opening;
     private final AllocationPolicy policy;
-    private final ClaimListener listener;
+    private final @Nullable ClaimListener listener;
     private final LedgerChannels ledger;
     private final AllocationDecoder allocationDecoder = new AllocationDecoder();
     private final DenialDecoder denialDecoder = new DenialDecoder();
@@ -54,13 +54,14 @@ public final class Holder {
 
     private long nowNs;
 
+    /** Without a {@code listener}, the owner polls the claims: see {@link #pollResolvedClaim} and {@link #flushSlices}. */
     public Holder(
             int group,
             GroupLayout layout,
             OpeningAllocation opening,
             AllocationPolicy policy,
             MessageSink sink,
-            ClaimListener listener) {
+            @Nullable ClaimListener listener) {
         this.group = group;
         this.opening = opening;
         this.policy = policy;
@@ -257,25 +258,68 @@ public final class Holder {
             case DenialDecoder.TEMPLATE_ID -> onDenial(Messages.wrapDecoder(denialDecoder, buffer, offset));
             default -> throw Invariant.createViolation("a holder cannot handle template " + templateId);
         }
-        parkedClaims.notifyListener(listener);
+        notifyListener();
     }
 
-    /** Resolves the claims that can be, and sends this entry's returns and requests. */
+    /** Resolves the claims that can be, and sends this entry's returns and requests. It is for an owner with a listener. */
     public void endEntry() {
+        markDueSlices();
+        do {
+            flushSlices();
+            for (Claim claim = findTimedOutClaim(); claim != null; claim = findTimedOutClaim()) {
+                extendClaim(claim, deadlineExtender.applyAsLong(claim.id));
+            }
+            notifyListener();
+        } while (hasDirtySlices());
+    }
+
+    /** Starts the end of an entry, by scheduling the returns and requests that have waited for their time. */
+    public void markDueSlices() {
         ledger.drainHeldBackSlices(dirtyMarker);
         denialPacer.drainDueSlices(nowNs, dirtyMarker);
-        do {
-            for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
-                grantParkedClaims(slice);
-                if (!ledger.tryHoldBack(slice)) {
-                    ledger.sendDueReturn(slice, epoch);
-                    sendDueRequest(slice);
-                }
-                slice.isDirty = false;
+    }
+
+    /**
+     * Grants the claims that the changed slices cover, and sends their returns and requests. An owner without a listener ends an entry
+     * with {@link #markDueSlices}, and then repeats this, {@link #findTimedOutClaim} and {@link #pollResolvedClaim} while {@link #hasDirtySlices}.
+     */
+    public void flushSlices() {
+        for (Slice slice = dirtySlices.poll(); slice != null; slice = dirtySlices.poll()) {
+            grantParkedClaims(slice);
+            if (!ledger.tryHoldBack(slice)) {
+                ledger.sendDueReturn(slice, epoch);
+                sendDueRequest(slice);
             }
-            expireClaims(nowNs);
-            parkedClaims.notifyListener(listener);
-        } while (!dirtySlices.isEmpty());
+            slice.isDirty = false;
+        }
+    }
+
+    public boolean hasDirtySlices() {
+        return !dirtySlices.isEmpty();
+    }
+
+    /** Returns the next claim whose deadline has passed, for {@link #extendClaim}. Those that the ledger's budget excludes are denied instead. */
+    public @Nullable Claim findTimedOutClaim() {
+        Claim claim = parkedClaims.findExpiredClaim(nowNs);
+        while (claim != null && isBeyondShortageBudget(claim.slice, claim.amount, claim.arrivalNs)) {
+            parkedClaims.resolveClaim(claim, ClaimResult.DENIED);
+            claim = parkedClaims.findExpiredClaim(nowNs);
+        }
+        return claim;
+    }
+
+    /** Lets a timed-out claim wait until {@code deadlineNs}, or fails it if that has passed too. */
+    public void extendClaim(Claim claim, long deadlineNs) {
+        if (deadlineNs > nowNs) {
+            parkedClaims.postponeClaim(claim, deadlineNs);
+        } else {
+            parkedClaims.resolveClaim(claim, ClaimResult.UNAVAILABLE);
+        }
+    }
+
+    /** Returns the next claim with a result, or null. An owner without a listener polls all of them after {@link #onMessage} and {@link #advanceEpoch}. */
+    public @Nullable Claim pollResolvedClaim() {
+        return parkedClaims.pollResolvedClaim();
     }
 
     /**
@@ -306,8 +350,8 @@ public final class Holder {
         if (newEpoch > epoch) {
             epoch = newEpoch;
             getSlices().forEach(Slice::reset);
-            expireClaims(Long.MAX_VALUE);
-            parkedClaims.notifyListener(listener);
+            failClaims();
+            notifyListener();
         }
     }
 
@@ -350,6 +394,14 @@ public final class Holder {
         parkedClaims.readSnapshot(input, this::getSlice);
         ledger.readSnapshot(input, this::getSlice);
         denialPacer.readSnapshot(input, this::getSlice);
+    }
+
+    private void notifyListener() {
+        if (listener != null) {
+            for (Claim claim = pollResolvedClaim(); claim != null; claim = pollResolvedClaim()) {
+                listener.onClaimResolved(claim.id, claim.result);
+            }
+        }
     }
 
     private void sendDueRequest(Slice slice) {
@@ -459,17 +511,12 @@ public final class Holder {
         }
     }
 
-    private void expireClaims(long timeNs) {
-        for (Claim claim = parkedClaims.findExpiredClaim(timeNs);
+    private void failClaims() {
+        for (Claim claim = parkedClaims.findExpiredClaim(Long.MAX_VALUE);
                 claim != null;
-                claim = parkedClaims.findExpiredClaim(timeNs)) {
+                claim = parkedClaims.findExpiredClaim(Long.MAX_VALUE)) {
             boolean isDenied = isBeyondShortageBudget(claim.slice, claim.amount, claim.arrivalNs);
-            long deadlineNs = isDenied || timeNs > nowNs ? 0 : deadlineExtender.applyAsLong(claim.id);
-            if (deadlineNs > timeNs) {
-                parkedClaims.postponeClaim(claim, deadlineNs);
-            } else {
-                parkedClaims.resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
-            }
+            parkedClaims.resolveClaim(claim, isDenied ? ClaimResult.DENIED : ClaimResult.UNAVAILABLE);
         }
     }
 

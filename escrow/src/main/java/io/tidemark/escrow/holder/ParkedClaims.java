@@ -24,22 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The claims that wait for credit at one holder, by id, by slice in arrival order, and by deadline. */
 final class ParkedClaims {
-    static final class Claim {
-        final long id;
-        final Slice slice;
-        final long amount;
-        final long arrivalNs;
-        long deadlineNs;
-        ClaimResult result = ClaimResult.PENDING;
-
-        Claim(long id, Slice slice, long amount, long arrivalNs, long deadlineNs) {
-            this.id = id;
-            this.slice = slice;
-            this.amount = amount;
-            this.arrivalNs = arrivalNs;
-            this.deadlineNs = deadlineNs;
-        }
-    }
 
     private final Map<Long, Claim> claimsById = new LinkedHashMap<>();
     private final Map<Slice, Set<Claim>> claimsBySlice = new HashMap<>();
@@ -80,7 +64,7 @@ final class ParkedClaims {
         return reduceClaims(slice, Long.MAX_VALUE, claim -> claim.arrivalNs, Math::min);
     }
 
-    /** Removes a claim whose outcome the listener has not received. */
+    /** Removes a claim whose outcome the owner has not received. */
     @Nullable
     Claim removeClaim(long claimId) {
         Claim claim = claimsById.remove(claimId);
@@ -92,8 +76,8 @@ final class ParkedClaims {
     }
 
     /**
-     * Records an outcome for {@link #notifyListener}. The two steps are separate so that a grant is pinned for all of its
-     * claims before a listener can spend it on later orders.
+     * Records an outcome for {@link #pollResolvedClaim}. The two steps are separate so that a grant is pinned for all of its
+     * claims before the owner can spend it on later orders.
      */
     void resolveClaim(Claim claim, ClaimResult result) {
         unparkClaim(claim);
@@ -112,11 +96,13 @@ final class ParkedClaims {
         return !claimsByDeadline.isEmpty() && getNextDeadlineNs() <= nowNs ? claimsByDeadline.first() : null;
     }
 
-    void notifyListener(ClaimListener listener) {
-        for (Claim claim = resolvedClaims.poll(); claim != null; claim = resolvedClaims.poll()) {
+    @Nullable
+    Claim pollResolvedClaim() {
+        Claim claim = resolvedClaims.poll();
+        if (claim != null) {
             claimsById.remove(claim.id);
-            listener.onClaimResolved(claim.id, claim.result);
         }
+        return claim;
     }
 
     long getNextDeadlineNs() {

@@ -1,7 +1,7 @@
 package io.tidemark.gateway.cancel;
 
+import io.tidemark.gateway.credit.ClientSet;
 import io.tidemark.gateway.state.OrderTable;
-import io.tidemark.protocol.base.KeyedHash;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.LongHashSet;
 
 /**
  * The clients whose orders are cancelled when their session ends. A leader that dies cannot log the end of its sessions,
@@ -37,8 +36,8 @@ public final class CancelOnDisconnect {
     /** The clients whose orders the next scan cancels, each with {@link OrderTable#getKeyBound} at its disconnect. */
     private final Map<Long, Long> keyBoundsByClient = new TreeMap<>();
 
-    /** The {@link KeyedHash#mixValue} of the connected and the missing clients, for the order path. */
-    private final LongHashSet mixedClientIds = new LongHashSet();
+    /** The connected and the missing clients. */
+    private final ClientSet enabledClients;
 
     private long graceEndNs;
 
@@ -50,22 +49,19 @@ public final class CancelOnDisconnect {
 
     private long nextScanTimeNs;
 
-    public CancelOnDisconnect(OrderTable orders, Cancellations cancellations) {
+    public CancelOnDisconnect(ClientSet enabledClients, OrderTable orders, Cancellations cancellations) {
+        this.enabledClients = enabledClients;
         this.orders = orders;
         this.cancellations = cancellations;
     }
 
-    public boolean isEnabled(long clientId) {
-        return !mixedClientIds.isEmpty() && mixedClientIds.contains(KeyedHash.mixValue(clientId));
-    }
-
     public void onConnected(long clientId, boolean mayHaveOrders) {
-        if (mayHaveOrders && !isEnabled(clientId) && !keyBoundsByClient.containsKey(clientId)) {
+        if (mayHaveOrders && !enabledClients.contains(clientId) && !keyBoundsByClient.containsKey(clientId)) {
             cancellations.enableCancelOnDisconnect(clientId);
         }
         missingClients.remove(clientId);
         connectedClients.add(clientId);
-        mixedClientIds.add(KeyedHash.mixValue(clientId));
+        enabledClients.add(clientId);
     }
 
     public void onDisconnected(long clientId) {
@@ -126,7 +122,7 @@ public final class CancelOnDisconnect {
         Snapshots.readEach(input, () -> connectedClients.add(input.readLong()));
         Snapshots.readEach(input, () -> missingClients.put(input.readLong(), input.readLong()));
         for (Set<Long> clients : List.of(connectedClients, missingClients.keySet())) {
-            clients.forEach(clientId -> mixedClientIds.add(KeyedHash.mixValue(clientId)));
+            clients.forEach(enabledClients::add);
         }
         nextExpiryNs = input.readLong();
         lastWaitTimeNs = input.readLong();
@@ -148,7 +144,7 @@ public final class CancelOnDisconnect {
 
     private void scheduleCancels(long clientId) {
         cancellations.rejectParkedRequests(clientId);
-        mixedClientIds.remove(KeyedHash.mixValue(clientId));
+        enabledClients.remove(clientId);
         keyBoundsByClient.put(clientId, orders.getKeyBound());
     }
 }

@@ -5,13 +5,14 @@ import io.tidemark.fix.state.FixAction.CancelOrders;
 import io.tidemark.gateway.check.ParkedRequests;
 import io.tidemark.gateway.credit.EngineChannels;
 import io.tidemark.gateway.lifecycle.OrderLifecycle;
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.GatewayMember;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.protocol.user.AccountSet;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.Reason;
@@ -34,6 +35,7 @@ public final class MassCancels {
     /** While a member's charges reach further than this into the future, the {@link CancelScan} takes its selections. */
     public static final long BURST_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final LogClock clock;
     private final ExchangeSettings settings;
     private final AccountStates accounts;
     private final Contracts contracts;
@@ -44,9 +46,9 @@ public final class MassCancels {
     private final CancelScan scan;
     private final MassCancelConfirmations confirmations;
     private final BatchScheduler pacer;
-    private long nowNs;
 
     public MassCancels(
+            LogClock clock,
             ExchangeSettings settings,
             AccountStates accounts,
             Contracts contracts,
@@ -57,6 +59,7 @@ public final class MassCancels {
             CancelScan scan,
             MassCancelConfirmations confirmations,
             BatchScheduler pacer) {
+        this.clock = clock;
         this.settings = settings;
         this.accounts = accounts;
         this.contracts = contracts;
@@ -67,10 +70,6 @@ public final class MassCancels {
         this.scan = scan;
         this.confirmations = confirmations;
         this.pacer = pacer;
-    }
-
-    public void beginEntry(long nowNs) {
-        this.nowNs = nowNs;
     }
 
     /**
@@ -207,10 +206,11 @@ public final class MassCancels {
     }
 
     private boolean tryCharge(GatewayMember member) {
-        if (member.massCancelChargeEndNs > nowNs + BURST_NS) {
+        if (member.massCancelChargeEndNs > clock.getNowNs() + BURST_NS) {
             return false;
         }
-        member.massCancelChargeEndNs = Math.max(member.massCancelChargeEndNs, nowNs) + CHARGE_PER_SELECTION_NS;
+        member.massCancelChargeEndNs =
+                Math.max(member.massCancelChargeEndNs, clock.getNowNs()) + CHARGE_PER_SELECTION_NS;
         return true;
     }
 

@@ -3,18 +3,20 @@ package io.tidemark.gateway.check;
 import io.tidemark.gateway.credit.CreditCheck;
 import io.tidemark.gateway.credit.EngineChannels;
 import io.tidemark.gateway.lifecycle.OrderLifecycle;
+import io.tidemark.gateway.order.Requirement;
+import io.tidemark.gateway.request.Outcome;
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.Positions;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.Reason;
 import java.util.List;
 
-/** What {@link Admission} does differently for the orders of the desk's corrections. They pass a kill switch, and need no order id. */
-final class DeskOrderCheck {
+/** What {@link NewOrderCheck} does differently for the orders of the desk's corrections. They pass a kill switch, and need no order id. */
+public final class DeskOrderCheck {
     private final Contracts contracts;
     private final Positions positions;
     private final OrderTable orders;
@@ -22,8 +24,9 @@ final class DeskOrderCheck {
     private final OrderFunding funding;
     private final EngineChannels engines;
     private final OrderLifecycle lifecycle;
+    private final Requirement requirement = new Requirement();
 
-    DeskOrderCheck(
+    public DeskOrderCheck(
             Contracts contracts,
             Positions positions,
             OrderTable orders,
@@ -41,19 +44,20 @@ final class DeskOrderCheck {
     }
 
     /**
-     * Validates the request and decides its effect. Returns {@link Request#PARKED} until the closes that reserve its lots have ended. The
+     * Validates the request and decides its effect. Returns {@code PENDING} until the closes that reserve its lots have ended. The
      * account's later orders queue behind it, so they cannot reserve those lots again.
      */
-    Reason prepareOrder(Request request, AccountState account) {
+    Outcome prepareOrder(Request request, AccountState account) {
         Reason kind = DeskOrderIds.getKind(request.orderId);
         Reason violation = validateTerms(request, kind);
         if (violation != Reason.NONE || (request.isOpening && !request.isAutomaticEffect)) {
-            return violation;
+            return Outcome.of(violation);
         }
         long heldLots = positions.getHeldLots().getLots(account.index, request.contract, !request.isBuy);
         boolean isPartialClose = kind == Reason.TRADE_BUSTED && heldLots > 0;
         if (heldLots < request.quantity && !isPartialClose) {
-            Reason outcome = request.isAutomaticEffect ? Reason.NONE : Reason.INSUFFICIENT_POSITION;
+            Outcome outcome =
+                    request.isAutomaticEffect ? Outcome.ACQUIRED : Outcome.denied(Reason.INSUFFICIENT_POSITION);
             request.isOpening = request.isAutomaticEffect;
             request.isAutomaticEffect = false;
             return outcome;
@@ -64,13 +68,13 @@ final class DeskOrderCheck {
             request.quantity = lots;
             request.isOpening = false;
             request.isAutomaticEffect = false;
-            return Reason.NONE;
+            return Outcome.ACQUIRED;
         } else if (!engines.isResponsive(request.contract)) {
-            return Reason.ENGINE_UNAVAILABLE;
+            return Outcome.denied(Reason.ENGINE_UNAVAILABLE);
         }
-        credit.abandonClaim(request, account);
+        credit.abandonClaim(request.claim, account);
         cancelCloses(request, account, missingLots, kind);
-        return Request.PARKED;
+        return Outcome.PENDING;
     }
 
     /** Starts the order of a bust without funds or lots, like an exempt close. Returns false for any other request. */
@@ -80,14 +84,8 @@ final class DeskOrderCheck {
         }
         long uncoveredLoss =
                 request.isOpening ? 0 : contracts.computeUncoveredLoss(request.contract, request.isBuy, request.price);
-        long lotMargin = funding.exemptClose(request, account, uncoveredLoss);
-        lifecycle.startOrder(
-                request,
-                account,
-                request.price,
-                lotMargin,
-                request.isOpening ? 0 : (int) request.quantity,
-                Reason.NONE);
+        funding.exemptOrder(account, requirement.startNewOrder(request), uncoveredLoss);
+        lifecycle.startOrder(request, account, requirement, request.price, Reason.NONE);
         return true;
     }
 

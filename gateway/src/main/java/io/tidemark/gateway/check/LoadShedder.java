@@ -1,8 +1,9 @@
 package io.tidemark.gateway.check;
 
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.Contracts;
-import io.tidemark.gateway.state.Request;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
@@ -23,26 +24,30 @@ public final class LoadShedder {
     /** In an overload of shared cores, one gateway can reject nothing for several seconds. */
     private static final long RECENT_DURATION_NS = TimeUnit.SECONDS.toNanos(10);
 
+    private final LogClock clock;
     private final int gateway;
     private final GroupLayout layout;
     private final Contracts contracts;
+    private final RequestValidator validator;
     private final Admission admission;
     private final BitSet overloadedGroups = new BitSet();
 
     /** Log times, by member. It only advises the next leader, so it is not in the snapshot. */
     private final Long2LongHashMap recentUntilNsByMember = new Long2LongHashMap(Long.MIN_VALUE);
 
-    private long nowNs;
-
-    public LoadShedder(int gateway, GroupLayout layout, Contracts contracts, Admission admission) {
+    public LoadShedder(
+            LogClock clock,
+            int gateway,
+            GroupLayout layout,
+            Contracts contracts,
+            RequestValidator validator,
+            Admission admission) {
+        this.clock = clock;
+        this.validator = validator;
         this.gateway = gateway;
         this.layout = layout;
         this.contracts = contracts;
         this.admission = admission;
-    }
-
-    public void beginEntry(long nowNs) {
-        this.nowNs = nowNs;
     }
 
     public void onVerdict(AdmissionVerdictDecoder verdict) {
@@ -57,7 +62,7 @@ public final class LoadShedder {
     }
 
     public boolean hasShedRecently(int member) {
-        return nowNs < recentUntilNsByMember.get(member);
+        return clock.getNowNs() < recentUntilNsByMember.get(member);
     }
 
     public void onLeaderChange() {
@@ -69,14 +74,14 @@ public final class LoadShedder {
         if (overloadedGroups.isEmpty()) {
             return false;
         }
-        int contract = admission.findContract(request, account);
+        int contract = validator.findContract(request, account);
         if (contract == ReferenceData.NOT_FOUND
                 || !isOverloaded(contract, account)
-                || admission.isReduction(request, account)
-                || admission.isFirstClose(request, account)) {
+                || validator.isReduction(request, account)
+                || validator.isFirstClose(request, account)) {
             return false;
         }
-        recentUntilNsByMember.put(account.member.index, nowNs + RECENT_DURATION_NS);
+        recentUntilNsByMember.put(account.member.index, clock.getNowNs() + RECENT_DURATION_NS);
         admission.rejectRequest(request, account, Reason.OVERLOADED);
         return true;
     }

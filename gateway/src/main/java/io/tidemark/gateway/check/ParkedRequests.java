@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidemark.escrow.holder.ClaimResult;
 import io.tidemark.gateway.credit.CreditCheck;
+import io.tidemark.gateway.request.FundsClaim;
+import io.tidemark.gateway.request.Outcome;
+import io.tidemark.gateway.request.ParkedQueue;
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
-import io.tidemark.gateway.state.ParkedQueue;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.entry.StateMachine;
@@ -34,6 +37,8 @@ public final class ParkedRequests {
     /** Bounds a request's total wait in a queue that keeps moving, as a multiple of the park timeout. */
     private static final int MAX_WAIT_FACTOR = 20;
 
+    private final LogClock clock;
+    private final RequestValidator validator;
     private final Admission admission;
     private final CreditCheck credit;
     private final OrderTable orders;
@@ -45,16 +50,17 @@ public final class ParkedRequests {
     private long leaseDeadlineNs = StateMachine.NO_DEADLINE;
 
     private long parkTimeoutNs;
-    private long nowNs;
 
-    public ParkedRequests(Admission admission, CreditCheck credit, OrderTable orders) {
+    public ParkedRequests(
+            LogClock clock, RequestValidator validator, Admission admission, CreditCheck credit, OrderTable orders) {
+        this.clock = clock;
+        this.validator = validator;
         this.admission = admission;
         this.credit = credit;
         this.orders = orders;
     }
 
-    public void beginEntry(long nowNs) {
-        this.nowNs = nowNs;
+    public void beginEntry() {
         parkTimeoutNs = credit.getParkTimeoutNs();
     }
 
@@ -64,42 +70,29 @@ public final class ParkedRequests {
 
     /** Decides the request if it need not wait. Returns false if it was parked, so that the caller cannot reuse it. */
     public boolean decideOrPark(Request request, AccountState account) {
-        request.arrivalNs = nowNs;
-        request.creditDeadlineNs = nowNs + parkTimeoutNs;
-        request.isOvertaking = account.queue != null && request.isReplace && canOvertake(request, account);
-        boolean isDecided = (account.queue == null || request.isOvertaking) && admission.tryDecide(request, account);
-        request.isOvertaking = false;
-        if (isDecided) {
+        request.arrivalNs = clock.getNowNs();
+        if (account.queue != null) {
+            return decideOrEnqueue(request, account);
+        }
+        request.claim.deadlineNs = clock.getNowNs() + parkTimeoutNs;
+        if (admission.tryDecide(request, account)) {
             return true;
         }
         // An account's first request may always wait, so that the queues of others cannot cause its rejection.
-        if (account.queue != null
-                && !hasCapacity(account, /* limitFactor= */ 1)
-                && !(admission.isReduction(request, account) && hasCapacity(account, /* limitFactor= */ 2))) {
-            admission.rejectRequest(request, account, admission.handleOverload(request, account));
-            return true;
-        }
-        if (account.queue != null) {
-            admission.announceClaim(request, account);
-        }
-        if (request.isReplace) {
-            request.contract = admission.findContract(request, account);
-        }
-        enqueueRequest(request, account);
-        scheduleLeaseTimeout(account);
+        parkRequest(request, account);
         return false;
     }
 
     public void onClaimResolved(AccountState account, ClaimResult result) {
         ParkedQueue queue = getQueue(account);
         if (result != ClaimResult.UNAVAILABLE) {
-            queue.progressTimeNs = nowNs;
+            queue.progressTimeNs = clock.getNowNs();
         }
-        Reason outcome = credit.completeClaim(queue.getFirst(), result);
-        if (outcome != Reason.NONE) {
+        Outcome outcome = credit.completeClaim(queue.getFirst().claim, result);
+        if (outcome.isDenied()) {
             Request request = queue.getFirst();
-            request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
-            if (!admission.tryDecideWithoutCredit(request, account, outcome)) {
+            request.claim.deadlineNs = computeCreditDeadlineNs(request, queue);
+            if (!admission.tryDecideWithoutCredit(request, account, outcome.getReason())) {
                 scheduleLeaseTimeout(account);
                 return;
             }
@@ -125,7 +118,7 @@ public final class ParkedRequests {
         leaseDeadlineNs = StateMachine.NO_DEADLINE;
         for (AccountState account : List.copyOf(parkedAccounts)) {
             if (isWaitingForLease(account)) {
-                getQueue(account).progressTimeNs = nowNs;
+                getQueue(account).progressTimeNs = clock.getNowNs();
                 resumeQueue(account);
             }
         }
@@ -156,7 +149,7 @@ public final class ParkedRequests {
     }
 
     public void endEntry() {
-        if (nowNs >= leaseDeadlineNs) {
+        if (clock.getNowNs() >= leaseDeadlineNs) {
             retryLeaseWaits();
         }
     }
@@ -180,11 +173,35 @@ public final class ParkedRequests {
             AccountState account = accounts.getAccount(input.readInt());
             Snapshots.readEach(input, () -> {
                 Request request = new Request();
-                request.readSnapshot(input, account);
+                request.readSnapshot(input);
                 enqueueRequest(request, account);
             });
             getQueue(account).progressTimeNs = input.readLong();
         });
+    }
+
+    /** Like {@link #decideOrPark}, for an account that has a queue. */
+    private boolean decideOrEnqueue(Request request, AccountState account) {
+        request.claim.deadlineNs = FundsClaim.NO_WAIT;
+        if (request.isReplace && canOvertake(request, account) && admission.tryDecide(request, account)) {
+            return true;
+        }
+        if (!hasCapacity(account, /* limitFactor= */ 1)
+                && !(validator.isReduction(request, account) && hasCapacity(account, /* limitFactor= */ 2))) {
+            admission.rejectForOverload(request, account);
+            return true;
+        }
+        admission.announceClaim(request, account);
+        parkRequest(request, account);
+        return false;
+    }
+
+    private void parkRequest(Request request, AccountState account) {
+        if (request.isReplace) {
+            request.contract = validator.findContract(request, account);
+        }
+        enqueueRequest(request, account);
+        scheduleLeaseTimeout(account);
     }
 
     private boolean canOvertake(Request replace, AccountState account) {
@@ -218,7 +235,7 @@ public final class ParkedRequests {
 
     private void rejectRequest(Request request, AccountState account, Reason reason) {
         dequeueRequest(request, account);
-        admission.endAnnouncement(request, account);
+        credit.endAnnouncement(request.claim, account);
         admission.rejectRequest(request, account, reason);
     }
 
@@ -239,8 +256,8 @@ public final class ParkedRequests {
         ParkedQueue queue = getQueue(account);
         while (queue.getLength() > 0) {
             Request request = queue.getFirst();
-            admission.endAnnouncement(request, account);
-            request.creditDeadlineNs = computeCreditDeadlineNs(request, queue);
+            credit.endAnnouncement(request.claim, account);
+            request.claim.deadlineNs = computeCreditDeadlineNs(request, queue);
             if (!admission.tryDecide(request, account)) {
                 scheduleLeaseTimeout(account);
                 return;
@@ -265,13 +282,13 @@ public final class ParkedRequests {
         if (isWaitingForLease(account)) {
             long timeoutNs = getQueue(account).getFirst().arrivalNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
             // A replace that waits for its order's conversion has no timeout, but its engine may become unresponsive.
-            timeoutNs = timeoutNs > nowNs ? timeoutNs : nowNs + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
+            timeoutNs = timeoutNs > clock.getNowNs() ? timeoutNs : clock.getNowNs() + CreditCheck.LEASE_WAIT_TIMEOUT_NS;
             leaseDeadlineNs = Math.min(leaseDeadlineNs, timeoutNs);
         }
     }
 
     private static boolean isWaitingForLease(AccountState account) {
-        return getQueue(account).getFirst().claimedCents == 0;
+        return getQueue(account).getFirst().claim.pendingCents == 0;
     }
 
     private static ParkedQueue getQueue(AccountState parkedAccount) {

@@ -6,10 +6,11 @@ import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.holder.Slice;
 import io.tidemark.gateway.credit.SampledMargins;
 import io.tidemark.gateway.order.ConfirmedPositions;
-import io.tidemark.gateway.order.FurtherLots;
+import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.GatewayMember;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
@@ -51,6 +52,7 @@ public final class CloseReserves {
         RELAXED
     }
 
+    private final LogClock clock;
     private final AccountStates accounts;
 
     private final Holder holder;
@@ -67,15 +69,15 @@ public final class CloseReserves {
     /** The earliest time for which a resize of this entry has requested a review. */
     private long reviewTimeNs = StateMachine.NO_DEADLINE;
 
-    private long nowNs;
-
     public CloseReserves(
+            LogClock clock,
             AccountStates accounts,
             Holder holder,
             SampledMargins margins,
             ConfirmedPositions confirmed,
             ReserveNeeds needs,
             SpreadExits exits) {
+        this.clock = clock;
         this.accounts = accounts;
 
         this.holder = holder;
@@ -86,10 +88,6 @@ public final class CloseReserves {
         scheduledAccounts = new ArrayList<>(accounts.getAccounts().size());
     }
 
-    public void beginEntry(long logTimeNs) {
-        nowNs = logTimeNs;
-    }
-
     public SpreadExits getExits() {
         return exits;
     }
@@ -98,7 +96,7 @@ public final class CloseReserves {
      * Returns what {@code further} adds to the reserve if that takes only constant time, and otherwise {@link #NOT_LINEAR}. Its order takes
      * {@code otherCents} of the slice besides.
      */
-    public long computeLinearIncrease(AccountState account, FurtherLots further, long otherCents) {
+    public long computeLinearIncrease(AccountState account, Requirement further, long otherCents) {
         if (!account.hasConfirmedLots) {
             return 0;
         }
@@ -122,13 +120,13 @@ public final class CloseReserves {
     }
 
     /** Returns the need with {@code further}. {@code bisectedKey} is as in {@link ReserveNeeds#computeNeed}, and subject to the member's budget. */
-    public long computeNeed(AccountState account, FurtherLots further, long bisectedKey) {
+    public long computeNeed(AccountState account, Requirement further, long bisectedKey) {
         margins.sampleMarksIfDue();
         if (account.isLinear || account.hasUnconfirmedLots) {
             resizeReserve(account, Resize.TIGHT);
         }
         needs.loadPositions(account);
-        boolean isBisected = bisectedKey != ReserveNeeds.NO_LEG && needs.tryChargeBisection(account, nowNs);
+        boolean isBisected = bisectedKey != ReserveNeeds.NO_LEG && needs.tryChargeBisection(account, clock.getNowNs());
         return needs.computeNeed(account, further, isBisected ? bisectedKey : ReserveNeeds.NO_LEG);
     }
 
@@ -324,7 +322,7 @@ public final class CloseReserves {
         int keptCount = 0;
         for (int index = 0; index < scheduledAccounts.size(); index++) {
             AccountState account = scheduledAccounts.get(index);
-            if (account.isLarge && nowNs < scheduleDeadlineNs && getIdleFunds(account) > 0) {
+            if (account.isLarge && clock.getNowNs() < scheduleDeadlineNs && getIdleFunds(account) > 0) {
                 scheduledAccounts.set(keptCount++, account);
             } else {
                 account.isResizeScheduled = false;
@@ -450,7 +448,7 @@ public final class CloseReserves {
     /** Without a budget for the bisection, the earlier bound stays in force until the next review. */
     private long computeLiveNeed(AccountState account, Resize kind, long covered) {
         long key = account.bisectedOrderKey;
-        if (key == ReserveNeeds.NO_LEG || isReview(kind) || needs.tryChargeBisection(account, nowNs)) {
+        if (key == ReserveNeeds.NO_LEG || isReview(kind) || needs.tryChargeBisection(account, clock.getNowNs())) {
             return needs.computeNeed(account, /* further= */ null, key);
         }
         account.marginVersion = margins.getVersion() - 1;
@@ -504,14 +502,14 @@ public final class CloseReserves {
     }
 
     private void requestReview(long delayNs) {
-        reviewTimeNs = Math.min(reviewTimeNs, nowNs + delayNs);
+        reviewTimeNs = Math.min(reviewTimeNs, clock.getNowNs() + delayNs);
     }
 
     private void scheduleResize(AccountState account) {
         if (!account.isResizeScheduled) {
             account.isResizeScheduled = true;
             scheduledAccounts.add(account);
-            scheduleDeadlineNs = Math.min(scheduleDeadlineNs, nowNs + LARGE_CONFIRMATION_DELAY_NS);
+            scheduleDeadlineNs = Math.min(scheduleDeadlineNs, clock.getNowNs() + LARGE_CONFIRMATION_DELAY_NS);
         }
     }
 

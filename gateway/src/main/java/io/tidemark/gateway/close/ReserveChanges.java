@@ -89,13 +89,16 @@ public final class ReserveChanges {
         }
     }
 
-    /** Moves the holder to {@code epoch}.  The confirmations precede the epoch's first request, so its grants account for them. */
-    public void advanceEpoch(int epoch) {
+    /** Precedes the holder's move to a new epoch. */
+    public void dropReserves() {
         for (AccountState account : accounts.getAccounts()) {
             claims.abandonClaim(account);
             reserves.dropReserve(account);
         }
-        holder.advanceEpoch(epoch);
+    }
+
+    /** Follows the holder's move to a new epoch. The confirmations precede the epoch's first request, so its grants account for them. */
+    public void adoptAccounts() {
         accounts.getAccounts().forEach(this::adoptAccount);
     }
 

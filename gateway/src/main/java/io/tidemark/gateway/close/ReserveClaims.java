@@ -4,6 +4,7 @@ import io.tidemark.escrow.holder.ClaimResult;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.holder.Slice;
 import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.wire.Reason;
@@ -18,15 +19,21 @@ public final class ReserveClaims {
     /** A channel selects another route about 400 ms after a link has broken. */
     private static final long MIN_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(470);
 
+    private final LogClock clock;
     private final GroupLayout layout;
     private final Holder holder;
     private final CloseReserves reserves;
     private final CloseCancels cancels;
     private final MessageWriter writer;
-    private long nowNs;
 
     public ReserveClaims(
-            GroupLayout layout, Holder holder, CloseReserves reserves, CloseCancels cancels, MessageWriter writer) {
+            LogClock clock,
+            GroupLayout layout,
+            Holder holder,
+            CloseReserves reserves,
+            CloseCancels cancels,
+            MessageWriter writer) {
+        this.clock = clock;
         this.layout = layout;
         this.holder = holder;
         this.reserves = reserves;
@@ -34,14 +41,10 @@ public final class ReserveClaims {
         this.writer = writer;
     }
 
-    public void beginEntry(long logTimeNs) {
-        nowNs = logTimeNs;
-    }
-
     /** Follows a review of the reserve. A smaller claim keeps the deadline of the one that it replaces, so that the cancels are not postponed. */
     void coverDeficit(AccountState account) {
         if (account.claimedReserve == 0) {
-            account.reserveDeadlineNs = Math.max(holder.getParkDeadlineNs(), nowNs + MIN_TIMEOUT_NS);
+            account.reserveDeadlineNs = Math.max(holder.getParkDeadlineNs(), clock.getNowNs() + MIN_TIMEOUT_NS);
         } else if (getDeficit(account) >= account.claimedReserve) {
             return;
         }

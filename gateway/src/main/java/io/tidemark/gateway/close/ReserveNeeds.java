@@ -5,8 +5,8 @@ import static io.tidemark.reference.model.MarginMath.capCents;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.gateway.credit.SampledMargins;
 import io.tidemark.gateway.order.ConfirmedPositions;
-import io.tidemark.gateway.order.FurtherLots;
 import io.tidemark.gateway.order.OrderRequirement;
+import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.GatewayMember;
@@ -51,7 +51,7 @@ public final class ReserveNeeds {
     private final ConfirmedPositions confirmed;
     private final Positions positions;
     private final OrderTable orders;
-    private final OrderRequirement exposure = new OrderRequirement();
+    private final OrderRequirement versions = new OrderRequirement();
 
     /** Not replicated. */
     private long evaluationCount;
@@ -150,13 +150,13 @@ public final class ReserveNeeds {
      *
      * @param bisectedKey the key of the order whose leg is bisected, {@link #FURTHER_LEG} or {@link #NO_LEG}
      */
-    long computeNeed(AccountState account, @Nullable FurtherLots further, long bisectedKey) {
+    long computeNeed(AccountState account, @Nullable Requirement further, long bisectedKey) {
         CreditRanges ranges = margins.getCreditRanges();
         if (ranges.getMaxCredit() == 0) {
             return 0;
         }
         if (bisectedKey == FURTHER_LEG && further != null) {
-            ranges.selectLeg(further.contract, further.isLong, further.isOpening);
+            ranges.selectLeg(further.contract, further.isLongSide(), further.isOpening);
         }
         addLiveOrders(ranges, account, bisectedKey);
         boolean countsRetention = countsRetention(account, bisectedKey);
@@ -209,7 +209,7 @@ public final class ReserveNeeds {
     /** Adds the cents that {@code order} retains in a relaxed need to {@code retentions}, or removes them if {@code sign} is -1. */
     void addRetention(Order order, long sign, PositionStore retentions) {
         if (!order.isOpening) {
-            long lotCents = -exposure.computeFigures(order).getMaxLotMargin();
+            long lotCents = -versions.computeFigures(order).getMaxLotMargin();
             // An outdated mark proves nothing about a loss.
             if (margins.isCurrent(order.contract)) {
                 lotCents = Math.max(lotCents, -contracts.computeUncoveredLoss(order));
@@ -273,15 +273,15 @@ public final class ReserveNeeds {
         }
     }
 
-    private static void addFurtherLots(CreditRanges ranges, FurtherLots further, boolean canRetain) {
-        ranges.addOrder(further.contract, further.isLong, further.isOpening, further.lots);
+    private static void addFurtherLots(CreditRanges ranges, Requirement further, boolean canRetain) {
+        ranges.addOrder(further.contract, further.isLongSide(), further.isOpening, further.lots);
         if (canRetain && further.replaced == null && further.lotMargin < 0) {
-            ranges.addRetention(further.contract, further.isLong, further.lots, -further.lotMargin, 0, 0);
+            ranges.addRetention(further.contract, further.isLongSide(), further.lots, -further.lotMargin, 0, 0);
         }
     }
 
     /** From the first unconfirmed version that retains less than the confirmed one, any version can have had fills with that less. */
-    private static void addRetention(CreditRanges ranges, Order close, @Nullable FurtherLots further) {
+    private static void addRetention(CreditRanges ranges, Order close, @Nullable Requirement further) {
         long maxLotMargin = close.lotMargin;
         int lowLots = 0;
         for (UnconfirmedRequest version = close.firstPending; version != null; version = version.next) {

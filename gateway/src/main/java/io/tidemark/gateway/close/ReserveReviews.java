@@ -4,6 +4,7 @@ import io.tidemark.gateway.credit.SampledMargins;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.GatewayMember;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.ChangeAckEncoder;
@@ -33,6 +34,7 @@ public final class ReserveReviews {
     private record PendingAck(
             int group, long changeNumber, List<AccountState> unfundedAccounts, List<Integer> revokedMembers) {}
 
+    private final LogClock clock;
     private final AccountStates accounts;
     private final SampledMargins margins;
     private final CloseReserves reserves;
@@ -54,9 +56,8 @@ public final class ReserveReviews {
     /** Of the previous entry's margins. */
     private int staleCount;
 
-    private long nowNs;
-
     public ReserveReviews(
+            LogClock clock,
             AccountStates accounts,
             SampledMargins margins,
             CloseReserves reserves,
@@ -65,6 +66,7 @@ public final class ReserveReviews {
             ExemptCloses exemptCloses,
             LossHolds lossHolds,
             MessageWriter writer) {
+        this.clock = clock;
         this.margins = margins;
         this.claims = claims;
         this.cancels = cancels;
@@ -73,10 +75,6 @@ public final class ReserveReviews {
         this.accounts = accounts;
         this.reserves = reserves;
         this.writer = writer;
-    }
-
-    public void beginEntry(long nowNs) {
-        this.nowNs = nowNs;
     }
 
     public void onMarksChanged() {
@@ -132,7 +130,7 @@ public final class ReserveReviews {
             staleCount = margins.getStaleCount();
             schedulePass(EARLY_PASS_DELAY_NS);
         }
-        if (nextAccountIndex < 0 && nowNs >= passTimeNs) {
+        if (nextAccountIndex < 0 && clock.getNowNs() >= passTimeNs) {
             passTimeNs = StateMachine.NO_DEADLINE;
             nextAccountIndex = 0;
             margins.sampleMarks();
@@ -211,7 +209,7 @@ public final class ReserveReviews {
     }
 
     private void schedulePass(long delayNs) {
-        passTimeNs = Math.min(passTimeNs, nowNs + delayNs);
+        passTimeNs = Math.min(passTimeNs, clock.getNowNs() + delayNs);
     }
 
     private static boolean hasHedgeWithOrders(AccountState account) {

@@ -1,8 +1,8 @@
 package io.tidemark.gateway.credit;
 
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.Order;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.FixedMessage;
 import io.tidemark.protocol.GroupLayout;
@@ -22,7 +22,6 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.reference.settings.OrderSelection;
 import io.tidemark.replication.channel.Outbox;
 import java.util.BitSet;
-import java.util.function.LongPredicate;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +32,8 @@ public final class EngineChannels {
     private final Contracts contracts;
     private final MarkProbes markProbes;
 
-    /** Takes a client id. */
-    private final LongPredicate cancelsOnDisconnect;
+    /** The clients with cancel on disconnect. */
+    private final ClientSet enabledClients;
 
     private final FixedMessage<PlaceOrderEncoder> place;
     private final FixedMessage<AmendOrderEncoder> amend;
@@ -44,13 +43,9 @@ public final class EngineChannels {
     private final FixedMessage<EnableCancelOnDisconnectEncoder> enableCancelOnDisconnect;
 
     public EngineChannels(
-            GroupLayout layout,
-            Contracts contracts,
-            Outbox outbox,
-            MarkProbes markProbes,
-            LongPredicate cancelsOnDisconnect) {
+            GroupLayout layout, Contracts contracts, Outbox outbox, MarkProbes markProbes, ClientSet enabledClients) {
         this.layout = layout;
-        this.cancelsOnDisconnect = cancelsOnDisconnect;
+        this.enabledClients = enabledClients;
         this.contracts = contracts;
         this.outbox = outbox;
         this.markProbes = markProbes;
@@ -66,13 +61,8 @@ public final class EngineChannels {
         return markProbes.isCurrent(contract);
     }
 
-    /** See {@link MarkProbes#requestMarks}. */
-    public boolean requestMarks(int contract, long arrivalNs) {
-        return markProbes.requestMarks(contract, arrivalNs);
-    }
-
     public boolean cancelsOnDisconnect(Order order) {
-        return cancelsOnDisconnect.test(order.clientId);
+        return enabledClients.contains(order.clientId);
     }
 
     public void sendPlace(Order order, long protectionPrice, Reason refusal) {

@@ -1,6 +1,7 @@
 package io.tidemark.gateway.credit;
 
 import io.tidemark.gateway.state.Contracts;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.margin.CreditRanges;
 import io.tidemark.margin.LinearBounds;
 import io.tidemark.margin.MarginRanges;
@@ -21,6 +22,7 @@ import org.agrona.DirectBuffer;
 public final class SampledMargins {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private final LogClock clock;
     private final Contracts contracts;
     private final EngineChannels engines;
 
@@ -43,9 +45,8 @@ public final class SampledMargins {
     private long periodicSampleNs;
     private long earliestSampleNs;
 
-    private long nowNs;
-
-    public SampledMargins(Contracts contracts, EngineChannels engines, ReferenceData referenceData) {
+    public SampledMargins(LogClock clock, Contracts contracts, EngineChannels engines, ReferenceData referenceData) {
+        this.clock = clock;
         this.contracts = contracts;
         this.engines = engines;
         createCalculators(referenceData);
@@ -54,10 +55,6 @@ public final class SampledMargins {
             ranges.setPrices(contract, marks[contract], marks[contract]);
         }
         updateCalculators();
-    }
-
-    public void beginEntry(long logTimeNs) {
-        nowNs = logTimeNs;
     }
 
     public ReferenceData getTerms() {
@@ -105,7 +102,7 @@ public final class SampledMargins {
     }
 
     public void onMarginTermsChange() {
-        changeTimeNs = nowNs;
+        changeTimeNs = clock.getNowNs();
     }
 
     /** Stale marks may be current again. */
@@ -139,7 +136,7 @@ public final class SampledMargins {
     }
 
     public void sampleMarksIfDue() {
-        if (nowNs >= periodicSampleNs || (hasNewMarks && nowNs >= earliestSampleNs)) {
+        if (clock.getNowNs() >= periodicSampleNs || (hasNewMarks && clock.getNowNs() >= earliestSampleNs)) {
             sampleMarks();
         }
     }
@@ -149,7 +146,7 @@ public final class SampledMargins {
         staleCount = 0;
         for (int contract = 0; contract < marks.length; contract++) {
             long mark = contracts.getMark(contract);
-            changeTimeNs = mark == marks[contract] ? changeTimeNs : nowNs;
+            changeTimeNs = mark == marks[contract] ? changeTimeNs : clock.getNowNs();
             marks[contract] = mark;
             if (terms.isExpired(contract) || engines.isResponsive(contract)) {
                 hasChanged |= ranges.setPrices(contract, mark, mark);
@@ -162,7 +159,7 @@ public final class SampledMargins {
             }
         }
         hasNewMarks = false;
-        periodicSampleNs = nowNs + INTERVAL_NS;
+        periodicSampleNs = clock.getNowNs() + INTERVAL_NS;
         if (hasChanged) {
             earliestSampleNs = periodicSampleNs;
             updateCalculators();

@@ -1,11 +1,11 @@
 package io.tidemark.gateway.lifecycle;
 
 import io.tidemark.fix.FixAcceptor;
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.GatewayCounters;
 import io.tidemark.gateway.state.Order;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;

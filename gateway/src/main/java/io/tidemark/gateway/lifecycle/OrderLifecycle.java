@@ -5,7 +5,9 @@ import io.tidemark.gateway.close.CloseReserves;
 import io.tidemark.gateway.close.ExemptCloses;
 import io.tidemark.gateway.credit.EngineChannels;
 import io.tidemark.gateway.order.OrderRequirement;
+import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.order.UnconfirmedRequests;
+import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.Contracts;
@@ -13,7 +15,6 @@ import io.tidemark.gateway.state.LimitSlices;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.Positions;
-import io.tidemark.gateway.state.Request;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
@@ -40,7 +41,7 @@ public final class OrderLifecycle {
     private final EngineChannels engines;
 
     private final EventWriter events;
-    private final OrderRequirement exposure = new OrderRequirement();
+    private final OrderRequirement versions = new OrderRequirement();
 
     /** False between entries. */
     private boolean hasDecidedConversion;
@@ -71,19 +72,15 @@ public final class OrderLifecycle {
     }
 
     /**
-     * Sends an order to its engine. The caller has taken its funds, and {@code gatewayQuantity} lots of the limits. It is
-     * accepted now if those are all of its lots, and otherwise when the engine has covered them.
+     * Sends an order with its acquired {@code requirement} to its engine. It is accepted now, unless it opens without lots of the
+     * gateway's limits. Then it is accepted when the engine has covered them.
      *
      * @param protectionPrice the worst price at which the order may trade
      * @param refusal unless {@code NONE}, the reason to reject the order if it exceeds no limit
      */
     public void startOrder(
-            Request request,
-            AccountState account,
-            long protectionPrice,
-            long lotMargin,
-            int gatewayQuantity,
-            Reason refusal) {
+            Request request, AccountState account, Requirement requirement, long protectionPrice, Reason refusal) {
+        boolean isDecided = requirement.hasLots || !requirement.isOpening;
         Order order = orders.addOrder(account, request.orderId);
         order.clientId = request.clientId;
         order.contract = request.contract;
@@ -96,27 +93,28 @@ public final class OrderLifecycle {
         order.isMarket = request.price == Messages.NO_PRICE;
         order.price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
         order.isProtected = protectionPrice != order.price;
-        order.wasCreditUnavailable = request.wasCreditUnavailable;
+        order.wasCreditUnavailable = requirement.wasCreditUnavailable;
         order.freezePrice = request.freezePrice;
-        order.lotMargin = lotMargin;
+        order.lotMargin = requirement.lotMargin;
 
         order.quantity = (int) request.quantity;
         order.clearFills();
         order.cancelRequestId = 0;
         order.setCancelReason(refusal);
         exemptCloses.onVersionAdded(order, account);
-        order.gatewayQuantity = gatewayQuantity;
-        order.gatewayLots = order.isOpening ? gatewayQuantity : 0;
-        holdExposure(order, account, order.quantity, Math.multiplyExact(Math.max(0, lotMargin), order.quantity));
+        order.gatewayQuantity = isDecided ? order.quantity : 0;
+        order.gatewayLots = order.isOpening ? order.gatewayQuantity : 0;
+        holdCredit(order, account, order.quantity, requirement.cents);
         if (refusal == Reason.NONE) {
             if (order.isOpening) {
                 positions.addOpeningLots(order, account, order.quantity);
             }
-            addReserve(request, account, order, order.quantity);
+            addReserve(account, order, requirement);
         }
-        if (gatewayQuantity == order.quantity) {
+        if (isDecided) {
             engines.sendPlace(order, protectionPrice, refusal);
-            acceptOrder(order, account, request.requestId, order.frozen + (order.isOpening ? 0 : request.addedReserve));
+            acceptOrder(
+                    order, account, request.requestId, order.frozen + (order.isOpening ? 0 : requirement.addedReserve));
         } else {
             order.isUndecided = true;
             order.requestId = request.requestId;
@@ -126,49 +124,34 @@ public final class OrderLifecycle {
         }
     }
 
-    /** Adds an unconfirmed version. The caller has taken the extra credit. */
-    public void amendOrder(
-            Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
-        addVersion(request, account, order, lotMargin, extraLots, extraCents, /* isConditional= */ false);
-    }
-
-    /** Adds a {@linkplain UnconfirmedRequest#isConditional conditional} version, which closes {@code extraLots} more lots. */
-    public void amendOrderConditionally(
-            Request request, AccountState account, Order order, long lotMargin, int extraLots, long extraCents) {
-        addVersion(request, account, order, lotMargin, extraLots, extraCents, /* isConditional= */ true);
-    }
-
-    private void addVersion(
-            Request request,
-            AccountState account,
-            Order order,
-            long lotMargin,
-            int extraLots,
-            long extraCents,
-            boolean isConditional) {
+    /** Adds an unconfirmed version with its acquired {@code requirement}. */
+    public void amendOrder(Request request, AccountState account, Order order, Requirement requirement) {
         UnconfirmedRequest version = pendingRequests.appendRequest(
                 order, UnconfirmedRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
-        version.isConditional = isConditional;
+        version.isConditional = requirement.isConditional;
         version.freezePrice = request.freezePrice;
-        version.lotMargin = lotMargin;
-
-        version.isOpening = request.isOpening;
+        version.lotMargin = requirement.lotMargin;
+        version.isOpening = requirement.isOpening;
         exemptCloses.onVersionAdded(order, account);
 
-        holdExposure(order, account, version.isOpening == order.isOpening ? extraLots : 0, extraCents);
+        holdCredit(order, account, version.isOpening == order.isOpening ? requirement.lots : 0, requirement.cents);
         if (version.isOpening) {
-            positions.addOpeningLots(order, account, extraLots);
+            order.gatewayLots += requirement.hasLots ? requirement.lots : 0;
+            positions.addOpeningLots(order, account, requirement.lots);
         }
-        addReserve(request, account, order, extraLots);
+        addReserve(account, order, requirement);
         if (version.canOpen()) {
             version.gatewayQuantity = Math.min(version.quantity, order.filledQuantity + order.gatewayLots);
-            version.provisionalCents = version.gatewayQuantity < version.quantity ? extraCents : 0;
+            version.provisionalCents = version.gatewayQuantity < version.quantity ? requirement.cents : 0;
             addProvisional(order, account, version.provisionalCents);
         }
         engines.sendAmend(order, version, Reason.NONE);
     }
 
-    /** Has the engine reject a replace in its turn: for a limit if {@code checkedQuantity} exceeds one, else for {@code reason}. */
+    /**
+     * Has the engine reject a replace in its turn: for a limit if {@code checkedQuantity} exceeds one, else for {@code reason}. If the
+     * order is certain to end first, the replace is rejected behind its last event instead.
+     */
     public void refuseReplace(Request request, Order order, Reason reason, int checkedQuantity) {
         boolean isLate = order.isBeingCancelled() || !order.canRest();
         UnconfirmedRequest replace = pendingRequests.appendRequest(
@@ -301,13 +284,14 @@ public final class OrderLifecycle {
         endOrder(order, account);
     }
 
-    /** Follows the addition of {@code lots} to the positions' ordered lots. */
-    private void addReserve(Request request, AccountState account, Order order, int lots) {
-        if (request.isBisected) {
+    /** Follows the addition of the requirement's lots to the ordered lots. */
+    private void addReserve(AccountState account, Order order, Requirement requirement) {
+        if (requirement.isBisected) {
             account.bisectedOrderKey = order.key;
         }
-        reserves.onLotsOrdered(account, order.contract, request.isOpening, lots, request.addedReserve);
-        if (request.isUnfunded) {
+        reserves.onLotsOrdered(
+                account, order.contract, requirement.isOpening, requirement.lots, requirement.addedReserve);
+        if (requirement.isUnfunded) {
             reserves.onUnfundedClose(account);
         }
     }
@@ -336,7 +320,7 @@ public final class OrderLifecycle {
         releaseGatewayLots(order, account, order.gatewayLots);
 
         releaseOpeningLots(order, account, /* keptLots= */ 0);
-        return releaseExposure(order, account, order.heldLots, order.frozen);
+        return releaseCredit(order, account, order.heldLots, order.frozen);
     }
 
     /** Removes an order that holds nothing, and responds to the requests that the engine will ignore. */
@@ -359,7 +343,7 @@ public final class OrderLifecycle {
         orders.removeOrder(order, account);
     }
 
-    private void holdExposure(Order order, AccountState account, int lots, long cents) {
+    private void holdCredit(Order order, AccountState account, int lots, long cents) {
         order.heldLots += lots;
         addFrozen(order, account, cents);
         if (!order.isOpening) {
@@ -380,21 +364,21 @@ public final class OrderLifecycle {
 
     private void convertToOpening(Order close, AccountState account) {
 
-        releaseExposure(close, account, close.heldLots, /* cents= */ 0);
+        releaseCredit(close, account, close.heldLots, /* cents= */ 0);
         close.isOpening = true;
-        close.heldLots = exposure.computeFigures(close).getLots(/* isOpening= */ true);
+        close.heldLots = versions.computeFigures(close).getLots(/* isOpening= */ true);
     }
 
     private void releaseExcess(Order order, AccountState account) {
 
-        exposure.computeFigures(order);
-        releaseGatewayLots(order, account, order.gatewayLots - exposure.getGatewayLots());
-        releaseOpeningLots(order, account, exposure.getLots(/* isOpening= */ true));
-        releaseExposure(
-                order, account, order.heldLots - exposure.getLots(order.isOpening), order.frozen - exposure.getCents());
+        versions.computeFigures(order);
+        releaseGatewayLots(order, account, order.gatewayLots - versions.getGatewayLots());
+        releaseOpeningLots(order, account, versions.getLots(/* isOpening= */ true));
+        releaseCredit(
+                order, account, order.heldLots - versions.getLots(order.isOpening), order.frozen - versions.getCents());
     }
 
-    private long releaseExposure(Order order, AccountState account, int lots, long cents) {
+    private long releaseCredit(Order order, AccountState account, int lots, long cents) {
         Invariant.check(lots >= 0 && cents >= 0, "an order holds at least its exposure", lots, cents);
         order.heldLots -= lots;
         if (cents > 0) {

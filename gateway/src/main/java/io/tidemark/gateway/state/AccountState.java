@@ -1,5 +1,6 @@
 package io.tidemark.gateway.state;
 
+import io.tidemark.gateway.request.ParkedQueue;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.reference.ReferenceData;

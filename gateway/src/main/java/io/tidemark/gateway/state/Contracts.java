@@ -127,6 +127,11 @@ public final class Contracts {
         return OffMarketLoss.computeLoss(terms.getMarginTerms(contract), isBuy, price, portfolio.getMark(contract));
     }
 
+    /** Returns the loss at {@code price} that each lot of an opening order freezes on top of {@code lotMargin}. */
+    public long computeOpeningLoss(int contract, boolean isBuy, long price, long lotMargin) {
+        return OffMarketLoss.computeOpeningExcess(computeLoss(contract, isBuy, price), lotMargin);
+    }
+
     /** Returns {@code price}, or the daily limit for a market order. */
     public long getWorstPrice(int contract, boolean isBuy, long price) {
         if (price != Messages.NO_PRICE) {

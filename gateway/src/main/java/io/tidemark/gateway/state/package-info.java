@@ -1,2 +1,2 @@
-/** The gateway's tables of members, accounts, positions, orders and requests. */
+/** The gateway's tables of members, accounts, positions and orders. */
 package io.tidemark.gateway.state;

@@ -1,4 +1,4 @@
-package io.tidemark.gateway.state;
+package io.tidemark.gateway.request;
 
 import static java.util.Objects.requireNonNull;
 
