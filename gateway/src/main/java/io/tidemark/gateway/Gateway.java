@@ -232,14 +232,14 @@ public final class Gateway implements StateMachine, CommandForwarder {
     @Override
     public void limitOmittedTime(long maxOmittedNs) {
         core.leases.limitOmittedTime(maxOmittedNs);
-        core.markProbes.probes.limitOmittedTime(maxOmittedNs);
+        core.markProbes.limitOmittedTime(maxOmittedNs);
         path.fixAcceptor.limitOmittedTime(maxOmittedNs);
     }
 
     @Override
     public void onLeaderChange() {
         core.leases.onLeaderChange();
-        core.markProbes.probes.onLeaderChange();
+        core.markProbes.onLeaderChange();
         core.margins.onLeaderChange();
         path.shedder.onLeaderChange();
         forwarder.onLeaderChange();
@@ -326,7 +326,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         long sessionDeadlineNs =
                 Math.min(cancels.cancelOnDisconnect.getNextDeadlineNs(), path.fixAcceptor.getNextDeadlineNs());
         long controlDeadlineNs = Math.min(
-                Math.min(core.leases.getNextDeadlineNs(), core.markProbes.probes.getNextDeadlineNs()),
+                Math.min(core.leases.getNextDeadlineNs(), core.markProbes.getNextDeadlineNs()),
                 path.earlyRemovals.getNextDeadlineNs());
         controlDeadlineNs = Math.min(
                 controlDeadlineNs,

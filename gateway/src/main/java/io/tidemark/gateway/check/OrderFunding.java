@@ -152,9 +152,11 @@ public final class OrderFunding {
         return Math.min(need, ownNeed);
     }
 
-    /** Returns whether a close relies on funds that the member has committed earlier, and may no longer have. */
+    /** Returns whether a close relies on funds that the member has committed earlier, and may no longer have. With a proof it takes constant time. */
     private boolean needsProof(AccountState account, Requirement close) {
-        return ((close.need > 0 && account.getReserve() > 0) || proofs.mayHaveHiddenHedge(account, close.isLongSide()))
+        return !proofs.isProvenByLease(account)
+                && ((close.need > 0 && account.getReserve() > 0)
+                        || proofs.mayHaveHiddenHedge(account, close.isLongSide()))
                 && !proofs.isProven(account);
     }
 

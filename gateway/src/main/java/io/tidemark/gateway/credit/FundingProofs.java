@@ -54,6 +54,11 @@ public final class FundingProofs {
                 && isSliceCurrent(account.member);
     }
 
+    /** Like {@link #isProven}, but false without the lease. It samples no marks. */
+    public boolean isProvenByLease(AccountState account) {
+        return leases.isHeld(account.member.shard) && isProven(account);
+    }
+
     /** Returns whether a fenced order, or one on an engine whose reports are missing, may have opened the side opposite to {@code isLong}. */
     public boolean mayHaveHiddenHedge(AccountState account, boolean isLong) {
         OrderedLots lots = positions.getOrderedLots();

@@ -7,6 +7,7 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.EngineStatusEncoder;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.channel.Outbox;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells whether a contract's mark is current and its engine reachable. A channel turns unresponsive only if it has a message, which the
@@ -23,7 +25,7 @@ public final class MarkProbes {
     /** An order does not wait for a new probe if one that is this much older than it has shown a stale mark. This limits the probes' rate. */
     private static final long RECENT_PROBE_AGE_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    public final PriceProbes probes;
+    private final PriceProbes probes;
 
     private final GroupLayout layout;
     private final Contracts contracts;
@@ -34,6 +36,11 @@ public final class MarkProbes {
     private final BitSet unreachableGroups = new BitSet();
 
     private long nowNs;
+
+    // No contract of these terms is stale before that time. They only save the lookups of a contract's poll time, and
+    // are not replicated.
+    private @Nullable ReferenceData freshTerms;
+    private long freshUntilNs;
 
     public MarkProbes(GroupLayout layout, Contracts contracts, Outbox outbox, MessageWriter writer) {
         this.layout = layout;
@@ -48,9 +55,24 @@ public final class MarkProbes {
         probes.beginEntry(logTimeNs);
     }
 
+    public void limitOmittedTime(long maxOmittedNs) {
+        probes.limitOmittedTime(maxOmittedNs);
+    }
+
+    public void onLeaderChange() {
+        probes.onLeaderChange();
+        freshTerms = null;
+    }
+
+    public long getNextDeadlineNs() {
+        return probes.getNextDeadlineNs();
+    }
+
     boolean isCurrent(int contract) {
         int group = contracts.getEngineGroup(contract);
-        return outbox.isResponsive(group) && !unreachableGroups.get(group) && !probes.isStale(contract);
+        return outbox.isResponsive(group)
+                && !unreachableGroups.get(group)
+                && (areAllFreshAt(nowNs) || !probes.isStale(contract));
     }
 
     /** Returns whether a contract that is not current can become so for a request of {@code arrivalNs}, and then sends the probe for that. */
@@ -70,6 +92,9 @@ public final class MarkProbes {
     /** Applies a {@code PollAges}. */
     public void onResponse(int engineGroup, DirectBuffer buffer, int offset) {
         probes.onResponse(engineGroup, buffer, offset);
+        if (!areAllFreshAt(nowNs + PriceProbes.PROBE_INTERVAL_NS)) {
+            updateFreshness();
+        }
         long ageNs = nowNs - probes.getAnsweredProbeTimeNs(layout.getIndexInRole(engineGroup));
         if (unreachableGroups.get(engineGroup) && ageNs < PriceProbes.MAX_AGE_NS) {
             sendStatus(engineGroup, /* isReachable= */ true);
@@ -95,6 +120,20 @@ public final class MarkProbes {
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.readBits(input, unreachableGroups);
         probes.readSnapshot(input);
+    }
+
+    private boolean areAllFreshAt(long timeNs) {
+        return timeNs < freshUntilNs && freshTerms == contracts.getTerms();
+    }
+
+    /** The oldest poll time does not depend on the leads, because each lead is one of the contracts. Only a leader change lowers it. */
+    private void updateFreshness() {
+        freshTerms = contracts.getTerms();
+        long oldestPollNs = nowNs;
+        for (int contract = 0; contract < freshTerms.getContractCount(); contract++) {
+            oldestPollNs = Math.min(oldestPollNs, probes.getPollTimeNs(contract));
+        }
+        freshUntilNs = oldestPollNs + PriceProbes.MAX_AGE_NS;
     }
 
     /** Tells the shards whether acknowledgements of the engine's fills can be expected. */

@@ -1,5 +1,10 @@
 package io.tidemark.gateway.order;
 
+import static io.tidemark.reference.exchange.PositionStore.getEntryContract;
+import static io.tidemark.reference.exchange.PositionStore.getEntryCount;
+import static io.tidemark.reference.exchange.PositionStore.getEntryLongLots;
+import static io.tidemark.reference.exchange.PositionStore.getEntryShortLots;
+
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.Positions;
@@ -15,6 +20,8 @@ import io.tidemark.reference.exchange.PositionStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lots against which the shards grant the accounts' hedge credit. They exclude expired contracts, and an account with only one side
@@ -39,6 +46,10 @@ public final class ConfirmedPositions {
 
     private PositionStore confirmedLots = new PositionStore();
 
+    // Whether those terms have an expired contract.
+    private @Nullable ReferenceData checkedTerms;
+    private boolean hasExpiredContract;
+
     // Of the current confirmation. Its latest message is sent only when it is known whether another follows.
     private boolean hasChange;
     private boolean removesExpiredLots;
@@ -51,8 +62,7 @@ public final class ConfirmedPositions {
         message = new FixedMessage<>(new PositionConfirmationEncoder(), sink);
         notice = new FixedMessage<>(new RetentionNoticeEncoder(), sink);
         for (AccountState account : accounts.getAccounts()) {
-            selectHeldLots(account, terms);
-            storeSelectedLots(account);
+            storeLots(account, selectHeldLots(account, terms));
         }
     }
 
@@ -62,8 +72,7 @@ public final class ConfirmedPositions {
 
     /** Follows the start of an epoch, in which the shard counts none of the earlier confirmations. */
     public void clearLots(AccountState account) {
-        scratch.copyAccount(scratch, EMPTY_ACCOUNT, TARGET_ACCOUNT);
-        storeSelectedLots(account);
+        storeLots(account, scratch.getRow(EMPTY_ACCOUNT));
     }
 
     /** Must precede the confirmation of the trade, which releases {@code cents} and may overtake the report that adds them. */
@@ -94,22 +103,22 @@ public final class ConfirmedPositions {
 
     /** Returns whether the confirmed lots change. */
     public boolean confirmHeldLots(AccountState account, ReferenceData terms) {
-        selectHeldLots(account, terms);
+        long[] target = selectHeldLots(account, terms);
+        long[] row = confirmedLots.getRow(account.index);
         int entry = 0;
         int targetEntry = 0;
-        while (entry < confirmedLots.getEntryCount(account.index)
-                || targetEntry < scratch.getEntryCount(TARGET_ACCOUNT)) {
-            int contract = getContract(confirmedLots, account.index, entry);
-            int targetContract = getContract(scratch, TARGET_ACCOUNT, targetEntry);
+        while (entry < getEntryCount(row) || targetEntry < getEntryCount(target)) {
+            int contract = getContract(row, entry);
+            int targetContract = getContract(target, targetEntry);
             if (contract < targetContract) {
                 removesExpiredLots |= terms.isExpired(contract);
                 addChange(account, contract, 0, 0);
             } else {
-                long longLots = scratch.getEntryLongLots(TARGET_ACCOUNT, targetEntry);
-                long shortLots = scratch.getEntryShortLots(TARGET_ACCOUNT, targetEntry);
+                long longLots = getEntryLongLots(target, targetEntry);
+                long shortLots = getEntryShortLots(target, targetEntry);
                 if (contract > targetContract
-                        || longLots != confirmedLots.getEntryLongLots(account.index, entry)
-                        || shortLots != confirmedLots.getEntryShortLots(account.index, entry)) {
+                        || longLots != getEntryLongLots(row, entry)
+                        || shortLots != getEntryShortLots(row, entry)) {
                     addChange(account, targetContract, longLots, shortLots);
                 }
                 targetEntry++;
@@ -117,7 +126,7 @@ public final class ConfirmedPositions {
             entry += contract <= targetContract ? 1 : 0;
         }
         if (hasChange) {
-            storeSelectedLots(account);
+            storeLots(account, target);
         }
         return hasChange;
     }
@@ -158,24 +167,31 @@ public final class ConfirmedPositions {
         hasChange = true;
     }
 
-    private void selectHeldLots(AccountState account, ReferenceData terms) {
-        scratch.copyAccount(positions.getHeldLots(), account.index, TARGET_ACCOUNT);
-
-        scratch.visitExpiredSides(terms, TARGET_ACCOUNT, scratchRemover);
-        if (!scratch.holdsBothSides(TARGET_ACCOUNT)) {
-            scratch.copyAccount(scratch, EMPTY_ACCOUNT, TARGET_ACCOUNT);
+    /** Returns the row of the lots to confirm. */
+    private long[] selectHeldLots(AccountState account, ReferenceData terms) {
+        if (terms != checkedTerms) {
+            checkedTerms = terms;
+            hasExpiredContract = IntStream.range(0, terms.getContractCount()).anyMatch(terms::isExpired);
         }
+        if (!hasExpiredContract) {
+            return account.holdsBothSides()
+                    ? positions.getHeldLots().getRow(account.index)
+                    : scratch.getRow(EMPTY_ACCOUNT);
+        }
+        scratch.copyAccount(positions.getHeldLots(), account.index, TARGET_ACCOUNT);
+        scratch.visitExpiredSides(terms, TARGET_ACCOUNT, scratchRemover);
+        return scratch.getRow(scratch.holdsBothSides(TARGET_ACCOUNT) ? TARGET_ACCOUNT : EMPTY_ACCOUNT);
     }
 
-    private void storeSelectedLots(AccountState account) {
-        boolean hasLots = scratch.getEntryCount(TARGET_ACCOUNT) > 0;
+    private void storeLots(AccountState account, long[] row) {
+        boolean hasLots = getEntryCount(row) > 0;
         if (hasLots || account.hasConfirmedLots) {
-            confirmedLots.copyAccount(scratch, TARGET_ACCOUNT, account.index);
+            confirmedLots.copyRow(row, account.index);
         }
         account.hasConfirmedLots = hasLots;
     }
 
-    private static int getContract(PositionStore store, int account, int entry) {
-        return entry < store.getEntryCount(account) ? store.getEntryContract(account, entry) : END_OF_ENTRIES;
+    private static int getContract(long[] row, int entry) {
+        return entry < getEntryCount(row) ? getEntryContract(row, entry) : END_OF_ENTRIES;
     }
 }

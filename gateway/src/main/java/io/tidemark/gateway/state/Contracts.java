@@ -58,6 +58,10 @@ public final class Contracts {
         priceSets.onPriceSet(buffer, offset, markAdopter);
     }
 
+    public ReferenceData getTerms() {
+        return terms;
+    }
+
     public PriceSets getPriceSets() {
         return priceSets;
     }

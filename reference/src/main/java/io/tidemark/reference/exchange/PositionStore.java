@@ -91,9 +91,13 @@ public final class PositionStore {
 
     /** Replaces the lots and the cost of {@code account} by those of {@code sourceAccount} in {@code source}. */
     public void copyAccount(PositionStore source, int sourceAccount, int account) {
-        int entryCount = source.getEntryCount(sourceAccount);
-        long[] row = reserveEntries(account, entryCount + 1);
-        System.arraycopy(source.getRow(sourceAccount), 0, row, 0, toOffset(entryCount));
+        copyRow(source.getRow(sourceAccount), account);
+    }
+
+    /** Replaces the lots and the cost of {@code account} by those of a {@linkplain #getRow row}. */
+    public void copyRow(long[] source, int account) {
+        int entryCount = getEntryCount(source);
+        System.arraycopy(source, 0, reserveEntries(account, entryCount + 1), 0, toOffset(entryCount));
     }
 
     /** Returns whether the account has both long and short lots, in any contracts. */
