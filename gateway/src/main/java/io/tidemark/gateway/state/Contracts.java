@@ -58,6 +58,10 @@ public final class Contracts {
         priceSets.onPriceSet(buffer, offset, markAdopter);
     }
 
+    public ReferenceData getTerms() {
+        return terms;
+    }
+
     public PriceSets getPriceSets() {
         return priceSets;
     }
@@ -125,6 +129,11 @@ public final class Contracts {
     /** Returns the cents that a lot traded at {@code price} loses against the mark. */
     public long computeLoss(int contract, boolean isBuy, long price) {
         return OffMarketLoss.computeLoss(terms.getMarginTerms(contract), isBuy, price, portfolio.getMark(contract));
+    }
+
+    /** Returns the loss at {@code price} that each lot of an opening order freezes on top of {@code lotMargin}. */
+    public long computeOpeningLoss(int contract, boolean isBuy, long price, long lotMargin) {
+        return OffMarketLoss.computeOpeningExcess(computeLoss(contract, isBuy, price), lotMargin);
     }
 
     /** Returns {@code price}, or the daily limit for a market order. */
