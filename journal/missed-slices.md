@@ -97,8 +97,13 @@ Options for funds. *Makers* is four runs of 8 s at full size, with commits of 2 
 | Before: up to 60% divided by demand | 342 | 84 | 10.9 | 10.6, 12.5 |
 | 50%, and a report at a change by half, not a third | 286 | 54 | 9.7 | |
 | The same, and a busy slice asks at 2/3 of its level, not 3/4 | 300 | 59 | 8.6 | 8.1, 9.1 |
-| **The same with 40%** | 240 | 52 | 8.3 | 7.9, 8.6 |
+| The same with 40% | 240 | 52 | 8.3 | 7.9, 8.6 |
 | The same with 50%, and a pool of 15%, not 20% | 251 | 57 | 7.9 | 7.6, 8.6 |
+| **40%, a pool of 15%, and every slice asks at 5/8 of its level** | 189 | 50 | 7.8 | 7.9, 8.7 |
+
+The row with 40% was chosen first, and failed `hedgedMarketMakersHaveNoFalseRejects` in the drain: an order of 119 million cents met a quiet slice that fills had lowered to 111 million, and was cancelled 10 ms later.
+A quiet slice asked only at half its level, although its dips are mostly permanent. The last row lowers such misses from 106 (before) to 76 in 40 seeds. One of those 40 still has a false reject, and two had before.
+The groups of a trial share one random generator, so any new message can make that test's single seed fail.
 
 - A pool of 10% cut the misses by a quarter, but caused sweeps and 83 false rejects instead of 65 with commits of 12 ms.
 - An allowance of twice the level saved 60% of the returns and no miss. It would loosen the shard's bound.

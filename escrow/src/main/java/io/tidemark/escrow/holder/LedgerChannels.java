@@ -165,7 +165,7 @@ final class LedgerChannels {
     private boolean isBelowLowWaterMark(Slice slice) {
         return slice.idle - slice.queuedAmount
                 < Math.max(
-                        AllocationPolicy.getLowWaterMark(slice.allowance, slice.reportedDemand),
+                        AllocationPolicy.getLowWaterMark(slice.allowance),
                         slice.getExpectedDemand(refillTime.getDemandWindow()));
     }
 

@@ -10,7 +10,7 @@ import io.tidemark.reference.model.MarginMath;
  */
 final class FundsTargets {
     /** The pool's part of the idle funds. It grows to the maximum if that is needed to cover the largest recent claim. */
-    private static final double RESERVE_FRACTION = 0.2;
+    private static final double RESERVE_FRACTION = 0.15;
 
     private static final double MAX_RESERVE_FRACTION = 0.3;
 

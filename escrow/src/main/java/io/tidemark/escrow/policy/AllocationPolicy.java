@@ -34,9 +34,9 @@ public record AllocationPolicy(long parkTimeoutNs, int stepSize, LimitPolicy lim
         return allowance - allowance / 3;
     }
 
-    /** Returns the idle amount below which a holder asks for a refill: from half of the level, to two thirds if it is busy. */
-    public static long getLowWaterMark(long allowance, long steadyDemand) {
-        return Math.max(allowance / 3, Math.min(allowance / 9 * 4, toAllowance(steadyDemand)));
+    /** Returns the idle amount below which a holder asks for a refill: five eighths of the level. */
+    public static long getLowWaterMark(long allowance) {
+        return allowance / 12 * 5;
     }
 
     /** Returns whether {@code steadyDemand} differs from {@code reportedDemand} by half, and by half of the level. */
