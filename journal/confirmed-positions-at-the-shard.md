@@ -38,7 +38,7 @@ The audit keeps the exact search (`audit.reserve`) to judge false rejects, and c
 
 ## Still open
 
-- **B560.** [B185](bugs/b185-withheld-at-old-rate.md)'s suspensions are gone. A gateway that lacks the fill which opened a hedge refuses new closes only once it has noticed the engine's silence, within 2 s in place of 225 ms, and resting closes stay.
+- **B560**, [fixed later](bugs/b700-b705-closes-on-unfunded-reserves.md). [B185](bugs/b185-withheld-at-old-rate.md)'s suspensions are gone. A gateway that lacks the fill which opened a hedge refuses new closes only once it has noticed the engine's silence, within 2 s in place of 225 ms, and resting closes stay.
   After a tripled margin rate, one can leave a requirement of 12,000 on an equity of 10,000. At constant marks and rates the gross margin is always funded.
 - **[B323](bugs/b323-missing-fill-enlarges-shortfall.md)** is unchanged.
 - A close that was entered without a hedge retains nothing, so a hedge that opens behind it keeps up to twice the rise of the requirement frozen.

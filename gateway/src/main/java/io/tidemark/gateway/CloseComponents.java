@@ -9,6 +9,7 @@ import io.tidemark.gateway.close.ReserveClaims;
 import io.tidemark.gateway.close.ReserveNeeds;
 import io.tidemark.gateway.close.ReserveReviews;
 import io.tidemark.gateway.close.SpreadExits;
+import io.tidemark.gateway.close.StartupPeriod;
 import io.tidemark.gateway.close.UnfundedClosePermits;
 import io.tidemark.gateway.order.ConfirmedPositions;
 import io.tidemark.replication.channel.Outbox;
@@ -62,6 +63,7 @@ final class CloseComponents {
                 reserves,
                 claims,
                 cancels,
+                new StartupPeriod(core.leases, core.margins, core.positions),
                 exemptCloses,
                 lossHolds,
                 core.writer);

@@ -35,6 +35,11 @@ public final class Uptime {
         wallTimeUs = entryWallTimeUs;
     }
 
+    /** Returns the wall time between the previous entry and the current one. */
+    public long getEntryGapNs() {
+        return gapNs;
+    }
+
     /** Returns the duration of the outage that this leader change ends, or 0 if there was none. */
     public long onLeaderChange() {
         if (gapNs <= MIN_OUTAGE_NS) {

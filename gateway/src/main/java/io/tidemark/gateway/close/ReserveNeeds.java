@@ -104,14 +104,7 @@ public final class ReserveNeeds {
 
     /** Returns whether the credit of the confirmed positions depends on a stale mark. */
     boolean hasStaleLots(AccountState account) {
-        PositionStore lots = confirmed.getLots();
-        for (int entry = 0; margins.getStaleCount() > 0 && entry < lots.getEntryCount(account.index); entry++) {
-            int contract = lots.getEntryContract(account.index, entry);
-            if (margins.getRanges().getMinMargin(contract) < margins.getRanges().getMaxMargin(contract)) {
-                return true;
-            }
-        }
-        return false;
+        return margins.hasRange(confirmed.getLots(), account.index);
     }
 
     /** Returns what stale marks add to the greatest credit of the confirmed positions, beyond their credit at the latest marks. */

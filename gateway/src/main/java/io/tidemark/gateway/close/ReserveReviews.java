@@ -40,6 +40,7 @@ public final class ReserveReviews {
     private final CloseReserves reserves;
     private final ReserveClaims claims;
     private final CloseCancels cancels;
+    private final StartupPeriod startup;
     private final ExemptCloses exemptCloses;
     private final LossHolds lossHolds;
     private final MessageWriter writer;
@@ -63,12 +64,14 @@ public final class ReserveReviews {
             CloseReserves reserves,
             ReserveClaims claims,
             CloseCancels cancels,
+            StartupPeriod startup,
             ExemptCloses exemptCloses,
             LossHolds lossHolds,
             MessageWriter writer) {
         this.clock = clock;
         this.margins = margins;
         this.claims = claims;
+        this.startup = startup;
         this.cancels = cancels;
         this.lossHolds = lossHolds;
         this.exemptCloses = exemptCloses;
@@ -82,8 +85,11 @@ public final class ReserveReviews {
         schedulePass(PASS_DELAY_NS);
     }
 
+    /** A hedge is hidden for long only behind a stale engine. */
     public void onFundingStatus() {
-        schedulePass(EARLY_PASS_DELAY_NS);
+        if (staleCount > 0) {
+            schedulePass(EARLY_PASS_DELAY_NS);
+        }
     }
 
     /** Follows a part of an operator's change that can raise the need of {@code changedAccounts}. */
@@ -126,6 +132,7 @@ public final class ReserveReviews {
 
     public void runPassStep() {
         margins.sampleMarksIfDue();
+        startup.updatePeriod(clock.getNowNs());
         if (staleCount != margins.getStaleCount()) {
             staleCount = margins.getStaleCount();
             schedulePass(EARLY_PASS_DELAY_NS);
@@ -149,8 +156,7 @@ public final class ReserveReviews {
             if (account.isExitingSpread
                     || account.isRelaxed
                     || (hasHedgeWithOrders(account) && (account.isDeficitDue || reserves.isOutdated(account)))) {
-                reserves.reviewReserve(account);
-                claims.coverDeficit(account);
+                reviewAccount(account);
                 resizeCount++;
             }
             if (account.orderedLots > 0 && !reserves.getExits().isExempt(account.member)) {
@@ -182,6 +188,7 @@ public final class ReserveReviews {
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
+        startup.writeSnapshot(output);
         output.writeLong(passTimeNs);
         output.writeInt(nextAccountIndex);
         output.writeInt(staleCount);
@@ -196,6 +203,7 @@ public final class ReserveReviews {
     }
 
     public void readSnapshot(DataInput input) throws IOException {
+        startup.readSnapshot(input);
         passTimeNs = input.readLong();
         nextAccountIndex = input.readInt();
 
@@ -206,6 +214,15 @@ public final class ReserveReviews {
                 input,
                 () -> pendingAcks.add(
                         new PendingAck(input.readInt(), input.readLong(), readAccounts(input), readMembers(input))));
+    }
+
+    private void reviewAccount(AccountState account) {
+        if (startup.defersReview(account)) {
+            schedulePass(PASS_DELAY_NS);
+        } else {
+            reserves.reviewReserve(account);
+            claims.coverDeficit(account);
+        }
     }
 
     private void schedulePass(long delayNs) {

@@ -81,6 +81,10 @@ public final class HeldLeases {
         uptime.beginEntry(nowNs, wallTimeUs);
     }
 
+    public long getEntryGapNs() {
+        return uptime.getEntryGapNs();
+    }
+
     boolean isEpochConfirmed() {
         return isEpochConfirmed;
     }
@@ -110,7 +114,7 @@ public final class HeldLeases {
         return suspendedMembers.get(member.index);
     }
 
-    boolean isHeld(int shard) {
+    public boolean isHeld(int shard) {
         return nowNs < expiryNs[shard];
     }
 

@@ -8,6 +8,7 @@ import io.tidemark.margin.MarginRanges;
 import io.tidemark.marks.PriceBounds;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.PositionStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -68,6 +69,21 @@ public final class SampledMargins {
     /** Returns whether the mark of {@code contract} is current. */
     public boolean isCurrent(int contract) {
         return engines.isResponsive(contract);
+    }
+
+    /** Returns whether the lot margin of {@code contract} is a range, because its mark is stale. */
+    public boolean hasRange(int contract) {
+        return ranges.getMinMargin(contract) < ranges.getMaxMargin(contract);
+    }
+
+    /** Returns whether {@link #hasRange(int)} holds for a contract of {@code account} in {@code lots}. */
+    public boolean hasRange(PositionStore lots, int account) {
+        for (int entry = 0; staleCount > 0 && entry < lots.getEntryCount(account); entry++) {
+            if (hasRange(lots.getEntryContract(account, entry))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public LinearBounds getLinearBounds() {

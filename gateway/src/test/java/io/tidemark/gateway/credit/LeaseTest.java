@@ -9,6 +9,8 @@ import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
+import io.tidemark.protocol.wire.LeaseSuspensionEncoder;
+import io.tidemark.protocol.wire.Side;
 import java.time.Duration;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -159,6 +161,19 @@ class LeaseTest extends GatewayFixture {
 
         expectEvents("accepted 3 x10 0.00", "accepted 4 x98 980.00", "rejected 5 insufficient_funds");
         assertThat(getEngineOrder(4).epoch).isEqualTo(1);
+    }
+
+    /** B704. The shard's figures lack a mark, so the slice may exceed the member's funds. */
+    @Test
+    void suspendedLeaseFundsNoLossOfAClose() {
+        sendFromShard(
+                new LeaseSuspensionEncoder(), suspension -> suspension.putMembers(new byte[] {1 << MEMBER}, 0, 1));
+
+        sendOrder(HOLDING_ACCOUNT, 1, 1, 50, order -> order.side(Side.SELL).effect(Effect.CLOSE));
+        advanceTime(LEASE_WAIT_TIMEOUT);
+
+        // It passes with price protection instead.
+        expectEvents("accepted 1 x1 0.00");
     }
 
     @Test

@@ -178,6 +178,26 @@ class ReserveInTransitTest {
         }
     }
 
+    /** B704. The higher rate raises the requirement from 90,000 to 270,000. */
+    @Nested
+    class HigherRateWithoutALease extends SecondShardTest {
+        HigherRateWithoutALease() {
+            super(
+                    "200000",
+                    positions ->
+                            positions.add(0, X1, 1_000, 0).add(0, X2, 0, 1_000).add(0, Z, 900, 0));
+        }
+
+        @Test
+        void sliceFundsNoClose() {
+            exchange.getCluster().blockGroupLink(exchange.getLayout().getShardGroup(1), 0);
+            exchange.sendRequest(createCommand(new Command.SetMarginRate("Z", 3_000)));
+            runForMs(8_100);
+
+            assertResponse(createOrder(0, X1, Side.SELL, Effect.CLOSE, 20, "100"), Reason.CREDIT_UNAVAILABLE);
+        }
+    }
+
     /** B675. The close reserves 50,000. A fill of 200 lots removes a credit of 40,000, or 44,000 at the upper limit of X2. */
     @Nested
     class PartialFillAtAStaleMark extends SecondShardTest {

@@ -2,6 +2,7 @@ package io.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
@@ -10,8 +11,11 @@ import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.CarriedPositions;
 import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.replication.simulated.SimulatedNode;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A close must not rely on a reserve that the member cannot fund at the current marks and rates. */
 class UnfundedReserveTest {
@@ -79,21 +83,6 @@ class UnfundedReserveTest {
             assertResponse(createClose(X1, Side.SELL, 40, "91"), Reason.CREDIT_UNAVAILABLE);
         }
 
-        /** At the upper limit of X2, the close would need 7,500. */
-        @Test
-        void closeSurvivesARestartInWhichTheEnginesStartLast() {
-            var close = createClose(X2, Side.BUY, 50, "100");
-            assertSucceeds(close);
-            for (int engine = 0; engine < 2; engine++) {
-                exchange.getCluster().getGroupNodes(getEngineGroup(engine)).forEach(node -> node.pauseProcess());
-            }
-
-            runForMs(5_000);
-            healFaults();
-
-            assertThat(describeEvents(close)).containsExactly("accepted 50");
-        }
-
         private void markLongLegDown() {
             exchange.sendRequest(new SimulatedRequest.SetMark(X1, Prices.parse("91")));
         }
@@ -155,6 +144,88 @@ class UnfundedReserveTest {
                             .add(0, 0, 200, 0)
                             .add(0, 1, 0, 200)
                             .build());
+        }
+    }
+
+    /** Long 50 X1 and short 50 X2, with a calendar charge of 5. */
+    @Nested
+    class CalendarCharge extends HedgedAccountTest {
+        CalendarCharge() {
+            super("2300", positions -> positions.add(0, X1, 50, 0).add(0, X2, 0, 50));
+        }
+
+        /** Each closed lot raises the requirement by its margin less one charge, which only a bisection proves. */
+        @Test
+        void staleMarksCanLeaveATighterReserve() {
+            assertSucceeds(
+                    createCommand(new Command.SetCalendarCharge("P", 5_00)), createClose(X2, Side.BUY, 20, "100"));
+            assertFunds("2000", "250");
+
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            runForMs(4_000);
+            healFaults();
+            runForMs(2_000);
+
+            assertFunds("1900", "250");
+        }
+    }
+
+    /** B705. Closing all long lots leaves the requirement of 5,000 unchanged, but needs 5,000 more with X2 at its upper limit. */
+    @Nested
+    class Restart extends HedgedAccountTest {
+        Restart() {
+            super(positions -> positions.add(0, X1, 100, 0).add(0, X2, 0, 50));
+        }
+
+        /** See {@link #startGroups} for the names. */
+        @ParameterizedTest
+        @ValueSource(strings = {"G01S", "G0S1", "GS01", "GS10", "0GS1", "S0G1", "01GS"})
+        void staggeredRestartChangesNeitherACloseNorItsReserve(String startOrder) {
+            exchange.enableSnapshotChecks();
+            var close = createClose(X1, Side.SELL, 100, "100");
+            assertSucceeds(close);
+            exchange.getCluster().getNodes().forEach(SimulatedNode::crashProcess);
+            runForMs(3_000);
+
+            for (int index = 0; index < startOrder.length(); index++) {
+                startGroups(startOrder.charAt(index));
+                runForMs(2_500);
+            }
+            healFaults();
+            runForMs(2_000);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
+            assertFunds("0", "5000");
+        }
+
+        @Test
+        void engineThatDoesNotStartDefersTheReviewOnlyForTwoMinutes() {
+            var close = createClose(X1, Side.SELL, 100, "100");
+            assertSucceeds(close);
+            exchange.getCluster().getNodes().forEach(SimulatedNode::crashProcess);
+            runForMs(3_000);
+
+            "GS0".chars().forEach(group -> startGroups((char) group));
+            runForMs(110_000);
+            assertThat(describeEvents(close)).containsExactly("accepted 100");
+            runForMs(15_000);
+
+            assertThat(describeEvents(close)).last().asString().startsWith("cancelled 100");
+        }
+
+        /** Starts all gateways for {@code G}, all shards for {@code S}, and otherwise the engine with that digit. */
+        private void startGroups(char name) {
+            GroupLayout layout = exchange.getLayout();
+            for (int group = 0; group < layout.getGroupCount(); group++) {
+                char groupName = switch (layout.getRole(group)) {
+                    case GATEWAY -> 'G';
+                    case ENGINE -> Character.forDigit(layout.getIndexInRole(group), 10);
+                    default -> 'S';
+                };
+                if (groupName == name) {
+                    exchange.getCluster().getGroupNodes(group).forEach(SimulatedNode::startProcess);
+                }
+            }
         }
     }
 

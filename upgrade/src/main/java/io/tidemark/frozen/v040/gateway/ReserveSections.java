@@ -173,6 +173,7 @@ final class ReserveSections {
     }
 
     private static void writeReviews(ReserveReviews reviews, DataOutput output) throws IOException {
+        output.writeLong(/* startupEndNs */ 0);
         output.writeLong(getField(reviews, "passTimeNs", Long.class));
         output.writeInt(getField(reviews, "nextAccountIndex", Integer.class));
         output.writeInt(/* staleCount */ 0);
