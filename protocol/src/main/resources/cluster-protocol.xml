@@ -770,6 +770,26 @@
         <field name="reason" id="5" type="Reason" description="Why that order has failed, or NONE"/>
     </sbe:message>
 
+    <!-- From shard 0, while an account changes its group. The account's gateway responds. An engine passes it to every shard, behind its
+         fills. A shard does so too if forward is TRUE, and otherwise responds. -->
+    <sbe:message name="RegroupingProbe" id="665" sinceVersion="5">
+        <field name="probeNumber" id="1" type="int64"/>
+        <field name="account" id="2" type="int32"/>
+        <field name="forward" id="3" type="Flag"/>
+        <field name="busy" id="4" type="Flag" description="The engine still holds a reservation of the account"/>
+    </sbe:message>
+
+    <sbe:message name="RegroupingStatus" id="666" sinceVersion="5">
+        <field name="probeNumber" id="1" type="int64"/>
+        <field name="busy" id="2" type="Flag" description="The account still has an order or a reservation"/>
+    </sbe:message>
+
+    <!-- The shard of a member to that of an account group: an account has joined or left the group with these lots. -->
+    <sbe:message name="HeldLotsChange" id="667" sinceVersion="5">
+        <field name="resource" id="1" type="int64"/>
+        <field name="weightedLots" id="2" type="int64" description="Negative if the account has left"/>
+    </sbe:message>
+
     <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>

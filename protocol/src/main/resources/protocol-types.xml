@@ -108,10 +108,11 @@
     <validValue name="DISCONNECTED">28</validValue>
     <validValue name="EXPIRED">29</validValue>
     <validValue name="HALTED" description="A session opened with schema version 2 or below receives KILL_SWITCH instead">30</validValue>
-        <!-- The desk's corrections: on their fills, and on the closes that they cancel. A session of schema version 4 or below receives neither. -->
+        <!-- The desk's corrections: on their fills, and on the orders that they cancel or reject. A session of schema version 4 or below receives none of these. -->
         <validValue name="LIQUIDATION">40</validValue>
         <validValue name="TRADE_BUSTED">41</validValue>
         <validValue name="TRADE_ENTERED">42</validValue>
         <validValue name="POSITION_TRANSFERRED">43</validValue>
+        <validValue name="ACCOUNT_REGROUPED">44</validValue>
   </enum>
 </types>

@@ -812,6 +812,23 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /accounts/{account}/group:
+    put:
+      operationId: setGroup
+      summary: Move an account and its held lots to another group. Its live orders are cancelled
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/pathAccount'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountGroup' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /price-limits:
     post:
       operationId: setPriceLimits
@@ -1699,6 +1716,12 @@ components:
         long_side: { type: boolean }
         quantity: { type: integer, format: int64 }
         price: { $ref: '#/components/schemas/Decimal' }
+    AccountGroup:
+      type: object
+      additionalProperties: false
+      required: [group]
+      properties:
+        group: { type: string, description: Empty for no group }
     PriceLimits:
       type: object
       additionalProperties: false

@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names the settings that a change reads or writes. Two changes reach every group in the order of their commands if one writes a subject
@@ -46,6 +47,7 @@ public final class ChangeSubjects {
     private boolean isHalt;
     private boolean setsMarginTerms;
     private boolean canLowerHedgeCredit;
+    private ReferenceUpdate.@Nullable RegroupingUpdate regrouping;
 
     /** {@code referenceData} has all contracts that {@code plan} names and does not add. */
     public ChangeSubjects(ChangePlan plan, ReferenceData referenceData) {
@@ -98,9 +100,15 @@ public final class ChangeSubjects {
         return canLowerHedgeCredit;
     }
 
+    /** Returns the step of a change of an account's group, if the change is one. */
+    public ReferenceUpdate.@Nullable RegroupingUpdate findRegrouping() {
+        return regrouping;
+    }
+
     private void addSubjects(ReferenceUpdate update, ReferenceData referenceData) {
         setsMarginTerms |= update.setsMarginTerms();
         canLowerHedgeCredit |= update instanceof ReferenceUpdate.HedgeUpdate;
+        regrouping = update instanceof ReferenceUpdate.RegroupingUpdate step ? step : null;
         isHalt = update instanceof ReferenceUpdate.SetMarketHalt || update instanceof ReferenceUpdate.SetProductHalt;
         if (update instanceof ReferenceUpdate.SetMarginRate) {
             readSubjects.add(MARGIN_TERMS);
@@ -149,6 +157,7 @@ public final class ChangeSubjects {
         }
         boolean affectsParties = update instanceof ReferenceUpdate.AddMember
                 || update instanceof ReferenceUpdate.AddAccount
+                || update instanceof ReferenceUpdate.RegroupingUpdate
                 || update instanceof ReferenceUpdate.SetDefaultLimit
                 || update instanceof ReferenceUpdate.SetLimitOverride;
         return List.of(affectsParties ? PARTIES : MARGIN_TERMS);

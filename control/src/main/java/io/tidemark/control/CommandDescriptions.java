@@ -72,6 +72,11 @@ public final class CommandDescriptions {
             return HedgeUpdates.describeCommand(change);
         } else if (command instanceof Command.PositionCommand correction) {
             return PositionPlanner.describeCommand(correction);
+        } else if (command instanceof Command.SetGroup change) {
+            return "Move account " + formatName(change.account()) + " to "
+                    + (change.group() == null || change.group().isEmpty()
+                            ? "no group"
+                            : "group " + formatName(change.group()));
         } else if (command instanceof Command.AddMember addition) {
             return "Add member " + formatName(addition.member());
         } else if (command instanceof Command.SetMemberToken token) {

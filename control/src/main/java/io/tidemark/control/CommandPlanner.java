@@ -11,6 +11,7 @@ import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.CloseExemptionEncoder;
 import io.tidemark.protocol.wire.GainReleaseEncoder;
 import io.tidemark.reference.GroupSpellings;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.model.LimitScope;
 import io.tidemark.reference.settings.ExchangeSettings;
@@ -93,6 +94,8 @@ public final class CommandPlanner {
             return planUpdates(List.of(new ReferenceUpdate.AddMember(addition.member(), 0)), token);
         } else if (command instanceof Command.AddAccounts addition) {
             return planAccounts(addition.accounts());
+        } else if (command instanceof Command.SetGroup change) {
+            return planRegrouping(change);
         } else if (command instanceof Command.SetCloseExemption exemption) {
             return planCloseExemption(exemption);
         } else if (command instanceof Command.ReleaseGains release) {
@@ -112,6 +115,25 @@ public final class CommandPlanner {
     /** Plans an engine's request to widen the bounds of {@code contract} to {@code price}. */
     public ChangePlan planBound(int contract, long price) {
         return markPlanner.planBound(contract, price, settings.getReferenceData());
+    }
+
+    /** Plans a later step of a valid {@code SetGroup}. */
+    public ChangePlan planRegroupingStep(ReferenceUpdate.RegroupingUpdate update) {
+        return planUpdates(List.of(update));
+    }
+
+    private ChangePlan planRegrouping(Command.SetGroup command) {
+        ReferenceData data = settings.getReferenceData();
+        int account = data.requireAccount(command.account());
+        String group = Objects.requireNonNullElse(command.group(), "");
+        int currentGroup = data.getAccountGroup(account);
+        if (!data.isRegrouping(account)
+                && group.equals(currentGroup == ReferenceData.NO_GROUP ? "" : data.getGroupName(currentGroup))) {
+            throw new InvalidInputException("account '" + command.account() + "' is already in "
+                    + (group.isEmpty() ? "no group" : "group '" + group + "'"));
+        }
+        new GroupSpellings(data).addGroup(group);
+        return planRegroupingStep(new ReferenceUpdate.BeginRegrouping(account, group));
     }
 
     private ChangePlan planAccounts(List<Command.NewAccount> accounts) {
@@ -167,7 +189,8 @@ public final class CommandPlanner {
                 .anyMatch(update -> update instanceof ReferenceUpdate.AddMember
                         || update instanceof ReferenceUpdate.AddAccount
                         || update.isListing()
-                        || update instanceof ReferenceUpdate.HedgeUpdate);
+                        || update instanceof ReferenceUpdate.HedgeUpdate
+                        || update instanceof ReferenceUpdate.RegroupingUpdate);
         return new ChangePlan(
                 isOrdered ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());
     }

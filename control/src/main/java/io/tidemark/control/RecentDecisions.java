@@ -200,6 +200,8 @@ public final class RecentDecisions {
             return limits.limits().stream()
                     .map(row -> "price limits of " + row.contract())
                     .toList();
+        } else if (command instanceof Command.SetGroup change) {
+            return List.of("group of account " + change.account());
         } else if (command instanceof Command.HedgeCommand change) {
             return List.of(HedgeUpdates.describeSetting(change));
         } else if (command instanceof Command.SetMemberToken token) {

@@ -70,6 +70,7 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.PositionCorrectionDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.RegroupingProbeDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RelayedCancelEncoder;
 import io.tidemark.protocol.wire.RemovalAckEncoder;
@@ -94,6 +95,7 @@ import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.reference.settings.OrderSelection;
+import io.tidemark.reference.settings.RegroupingProbes;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.channel.PeerWatcher;
 import io.tidemark.replication.entry.InputCursor;
@@ -362,6 +364,12 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case PositionCorrectionDecoder.TEMPLATE_ID -> corrections.onCorrection(buffer, offset);
             case DeskOrderRefusalDecoder.TEMPLATE_ID ->
                 corrections.onRefusal(Messages.wrapDecoder(new DeskOrderRefusalDecoder(), buffer, offset));
+            case RegroupingProbeDecoder.TEMPLATE_ID -> {
+                RegroupingProbeDecoder probe = Messages.wrapDecoder(new RegroupingProbeDecoder(), buffer, offset);
+                boolean isBusy =
+                        listReservations().stream().anyMatch(reservation -> reservation.account() == probe.account());
+                RegroupingProbes.forwardProbe(probe, isBusy, layout, writer);
+            }
             case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
             case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
                 enableCancelOnDisconnect(

@@ -25,6 +25,7 @@ import io.tidemark.protocol.wire.PollAgesDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReduceFrozenAfterFillsDecoder;
 import io.tidemark.protocol.wire.ReduceFrozenDecoder;
+import io.tidemark.protocol.wire.RegroupingProbeDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RemovalAckDecoder;
 import io.tidemark.protocol.wire.ReserveGrantDecoder;
@@ -35,6 +36,7 @@ import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
 import io.tidemark.reference.settings.ExchangeSettings;
+import io.tidemark.reference.settings.RegroupingProbes;
 import org.agrona.DirectBuffer;
 
 /** Applies the messages of other groups that are off the order path. */
@@ -90,6 +92,11 @@ final class ControlMessages {
                         core.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD),
                         wrapDecoder(new CorrectionEndDecoder(), buffer, offset).changeNumber(),
                         core.writer);
+            case RegroupingProbeDecoder.TEMPLATE_ID -> {
+                RegroupingProbeDecoder probe = wrapDecoder(new RegroupingProbeDecoder(), buffer, offset);
+                RegroupingProbes.respondToProbe(
+                        probe, core.accounts.getAccount(probe.account()).orderCount > 0, core.layout, core.writer);
+            }
             case CancelNoticeDecoder.TEMPLATE_ID ->
                 onCancelNotice(sourceGroup, wrapDecoder(new CancelNoticeDecoder(), buffer, offset));
             case StepPermitResponseDecoder.TEMPLATE_ID -> {

@@ -8,16 +8,23 @@ import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.protocol.wire.DeskOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.reference.settings.ExchangeSettings;
 
 /** Enters the orders that an engine requests for the desk's corrections. No overload sheds them. */
 final class DeskOrderDispatcher {
+    private final ExchangeSettings settings;
     private final AccountStates accounts;
     private final Contracts contracts;
     private final EngineChannels engines;
     private final ParkedRequests parkedRequests;
 
     DeskOrderDispatcher(
-            AccountStates accounts, Contracts contracts, EngineChannels engines, ParkedRequests parkedRequests) {
+            ExchangeSettings settings,
+            AccountStates accounts,
+            Contracts contracts,
+            EngineChannels engines,
+            ParkedRequests parkedRequests) {
+        this.settings = settings;
         this.accounts = accounts;
         this.contracts = contracts;
         this.engines = engines;
@@ -30,6 +37,11 @@ final class DeskOrderDispatcher {
         if (account == null || !contracts.isKnown(order.contract())) {
             engines.sendRefusal(
                     engineGroup, order.orderId(), account == null ? Reason.UNKNOWN_ACCOUNT : Reason.UNKNOWN_CONTRACT);
+            return;
+        }
+        if (settings.getReferenceData().isRegrouping(account.index)) {
+            // Only a correction that has timed out can coincide with that.
+            engines.sendRefusal(engineGroup, order.orderId(), Reason.ACCOUNT_REGROUPED);
             return;
         }
         var request = new Request();

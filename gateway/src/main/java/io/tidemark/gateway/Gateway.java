@@ -95,7 +95,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 new FixDispatcher(path.fixAcceptor, dispatcher, cancels.massCancels, cancels.cancelOnDisconnect);
         sessionCommands = new SessionCommands(core, path, cancels, fixDispatcher);
         claimPoller = new ClaimPoller(core.holder, core.accounts, path.parkedRequests, closes.claims);
-        var deskDispatcher = new DeskOrderDispatcher(core.accounts, core.contracts, core.engines, path.parkedRequests);
+        var deskDispatcher = new DeskOrderDispatcher(
+                core.settings, core.accounts, core.contracts, core.engines, path.parkedRequests);
         var operatorChanges = new OperatorChanges(core, closes, path, cancels);
         controlMessages =
                 new ControlMessages(core, closes, path, cancels, claimPoller, deskDispatcher, operatorChanges);

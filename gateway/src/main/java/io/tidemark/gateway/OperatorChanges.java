@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
+import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -54,7 +55,7 @@ final class OperatorChanges {
                 OrderSelection selection = core.settings.applyKillSwitch(buffer, offset);
                 core.accounts.applySettings();
                 if (selection != null) {
-                    cancels.massCancels.cancelBlockedOrders(selection);
+                    cancels.massCancels.cancelBlockedOrders(selection, Reason.KILL_SWITCH);
                 }
             }
             case MemberTokenDecoder.TEMPLATE_ID,
@@ -99,6 +100,12 @@ final class OperatorChanges {
         cancels.oversizedOrders.onUpdates(updates, core.settings.getReferenceData());
         core.accounts.applySettings();
         closes.changes.applyTerms(core.settings.getReferenceData());
+        for (ReferenceUpdate update : updates) {
+            if (update instanceof ReferenceUpdate.BeginRegrouping start) {
+                cancels.massCancels.cancelBlockedOrders(
+                        new OrderSelection(PartyType.ACCOUNT, start.account()), Reason.ACCOUNT_REGROUPED);
+            }
+        }
         if (core.settings.getReferenceData().getHedgeVersion() > previous.getHedgeVersion()) {
             ExchangeSettings.announceSpreadCount(core.settings.getReferenceData(), core.layout, core.writer);
         }

@@ -90,6 +90,7 @@ import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.PriceProgressDecoder;
 import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.ProfitFractionDecoder;
+import io.tidemark.protocol.wire.RegroupingStatusDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RetentionNoticeDecoder;
 import io.tidemark.protocol.wire.RevaluationRequestDecoder;
@@ -375,6 +376,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 deficits.onReport(sourceGroup, Messages.wrapDecoder(new DeficitReportDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
+            case RegroupingStatusDecoder.TEMPLATE_ID ->
+                authority.onRegroupingStatus(Messages.wrapDecoder(new RegroupingStatusDecoder(), buffer, offset));
             case CorrectionResultDecoder.TEMPLATE_ID ->
                 authority.onCorrectionResult(
                         sourceGroup, Messages.wrapDecoder(new CorrectionResultDecoder(), buffer, offset));

@@ -58,13 +58,17 @@ final class AccountTable {
     /** Appends an account, and its group if {@code groupName} is new. An empty name means no group. */
     void add(String name, int member, int gateway, String groupName) {
         int start = names.add(name) * STRIDE - baseLength;
-        int group = groupName.isEmpty() ? ReferenceData.NO_GROUP : groupNames.findOrAdd(groupName);
+        int group = findOrAddGroup(groupName);
         if (start == fields.length) {
             fields = Arrays.copyOf(fields, 2 * start + STRIDE);
         }
         fields[start + MEMBER] = member;
         fields[start + GATEWAY] = gateway;
         fields[start + GROUP] = group;
+    }
+
+    int findOrAddGroup(String name) {
+        return name.isEmpty() ? ReferenceData.NO_GROUP : groupNames.findOrAdd(name);
     }
 
     /** Returns a table with the same accounts to append to. This one must not change any more. */
@@ -87,6 +91,24 @@ final class AccountTable {
         int[] allFields = new int[names.size() * STRIDE];
         Arrays.setAll(allFields, this::getField);
         ArrayCodec.writeInts(output, allFields, allFields.length);
+    }
+
+    /** Writes the groups that were appended to an extension of {@code base}. A change of groups can create one that no addition names. */
+    void writeAddedGroups(AccountTable base, DataOutput output) throws IOException {
+        output.writeInt(groupNames.size() - base.groupNames.size());
+        for (int group = base.groupNames.size(); group < groupNames.size(); group++) {
+            output.writeUTF(groupNames.getName(group));
+        }
+    }
+
+    /** Returns an extension with the stored groups, or this table if there are none. */
+    AccountTable readAddedGroups(DataInput input) throws IOException {
+        int addedCount = ArrayCodec.readLength(input, Bounds.MAX_ACCOUNT_COUNT);
+        AccountTable table = addedCount == 0 ? this : createExtension();
+        for (int index = 0; index < addedCount; index++) {
+            table.findOrAddGroup(input.readUTF());
+        }
+        return table;
     }
 
     /** Writes the accounts that were appended to an extension of {@code base}. */

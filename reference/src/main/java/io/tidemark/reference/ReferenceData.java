@@ -45,6 +45,7 @@ public final class ReferenceData {
     public final PortfolioTerms portfolioTerms;
     final TradingStatus tradingStatus;
     final HedgeHistory hedgeHistory;
+    final GroupChanges groupChanges;
     private final List<Product> products;
     private final List<Contract> contracts;
     private final List<Member> members;
@@ -73,6 +74,7 @@ public final class ReferenceData {
         portfolioTerms = new PortfolioTerms(products, contracts, spreads);
         tradingStatus = builder.tradingStatus.copy();
         hedgeHistory = builder.hedgeHistory.copy();
+        groupChanges = builder.groupChanges.copy();
         refusals = tradingStatus.listRefusals(contracts);
         ownerEngines = new int[products.size()];
         for (int contract = contracts.size() - 1; contract >= 0; contract--) {
@@ -295,7 +297,17 @@ public final class ReferenceData {
 
     /** Returns the index of the account's group, or {@link #NO_GROUP}. */
     public int getAccountGroup(int account) {
-        return accounts.getGroup(account);
+        return groupChanges.getGroup(account, accounts.getGroup(account));
+    }
+
+    /** Returns whether the account is between the first and the last step of a change of its group. It takes no order meanwhile. */
+    public boolean isRegrouping(int account) {
+        return groupChanges.isChanging(account);
+    }
+
+    /** Returns whether the group of any account has changed or is changing. */
+    public boolean hasGroupChanges() {
+        return !groupChanges.isEmpty();
     }
 
     /** Returns the inter-product spreads in priority order. */

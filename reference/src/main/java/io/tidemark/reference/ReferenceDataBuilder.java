@@ -34,6 +34,7 @@ public final class ReferenceDataBuilder {
     final Map<Long, LimitOverride> limitOverrides = new LinkedHashMap<>();
     final TradingStatus tradingStatus;
     final HedgeHistory hedgeHistory;
+    final GroupChanges groupChanges;
     AccountTable accounts;
     int gatewayCount;
     int engineCount;
@@ -48,6 +49,7 @@ public final class ReferenceDataBuilder {
         accounts = new AccountTable();
         tradingStatus = new TradingStatus();
         hedgeHistory = new HedgeHistory();
+        groupChanges = new GroupChanges();
     }
 
     ReferenceDataBuilder(ReferenceData source) {
@@ -58,6 +60,7 @@ public final class ReferenceDataBuilder {
         accountsShared = true;
         tradingStatus = source.tradingStatus.copy();
         hedgeHistory = source.hedgeHistory.copy();
+        groupChanges = source.groupChanges.copy();
         products.addAll(source.getProducts());
         contracts.addAll(source.getContracts());
         members.addAll(source.getMembers());
@@ -136,11 +139,7 @@ public final class ReferenceDataBuilder {
     public ReferenceDataBuilder addAccount(String name, String member, int gateway, String group) {
         Bounds.checkRange("gateway", gateway, 0, Bounds.MAX_GATEWAY_COUNT - 1);
         int memberIndex = memberNames.requireIndex(member);
-        if (accountsShared) {
-            accounts = accounts.createExtension();
-            accountsShared = false;
-        }
-        accounts.add(name, memberIndex, gateway, group);
+        getWritableAccounts().add(name, memberIndex, gateway, group);
         gatewayCount = Math.max(gatewayCount, gateway + 1);
         return this;
     }
@@ -174,6 +173,14 @@ public final class ReferenceDataBuilder {
     public ReferenceData build() {
         accountsShared = true;
         return new ReferenceData(this);
+    }
+
+    AccountTable getWritableAccounts() {
+        if (accountsShared) {
+            accounts = accounts.createExtension();
+            accountsShared = false;
+        }
+        return accounts;
     }
 
     void updateProduct(String name, UnaryOperator<Product> update) {

@@ -29,7 +29,7 @@ public final class ReferenceDataCodec {
     /** A snapshot passes {@code opening}, which {@link #read} needs too. It omits those accounts, and has the trading status. */
     public static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output)
             throws IOException {
-        boolean hasHistory = opening != null && !data.hedgeHistory.isEmpty();
+        boolean hasHistory = opening != null && (!data.hedgeHistory.isEmpty() || data.hasGroupChanges());
         boolean hasMarkTerms = hasHistory || !data.getProducts().stream().allMatch(Product::hasDefaultMarkTerms);
         int versionWithoutHistory = hasMarkTerms ? MARK_TERMS_VERSION : VERSION;
         output.writeByte(hasHistory ? HISTORY_VERSION : versionWithoutHistory);
@@ -50,6 +50,9 @@ public final class ReferenceDataCodec {
         if (opening == null) {
             data.accounts.writeTo(output);
         } else {
+            if (hasHistory) {
+                data.accounts.writeAddedGroups(opening.accounts, output);
+            }
             data.accounts.writeAdditions(opening.accounts, output);
         }
         output.writeInt(data.getLimitOverrides().size());
@@ -68,6 +71,7 @@ public final class ReferenceDataCodec {
         }
         if (hasHistory) {
             data.hedgeHistory.writeTo(output);
+            data.groupChanges.writeTo(output);
         }
     }
 
@@ -84,7 +88,8 @@ public final class ReferenceDataCodec {
         if (opening == null) {
             builder.accounts.restoreFrom(input);
         } else {
-            builder.accounts = opening.accounts.readAdditions(input);
+            AccountTable base = version == HISTORY_VERSION ? opening.accounts.readAddedGroups(input) : opening.accounts;
+            builder.accounts = base.readAdditions(input);
         }
         Snapshots.readEach(
                 input,
@@ -96,6 +101,7 @@ public final class ReferenceDataCodec {
         }
         if (version == HISTORY_VERSION) {
             builder.hedgeHistory.restoreFrom(input);
+            builder.groupChanges.restoreFrom(input);
         }
         return builder.build();
     }

@@ -108,6 +108,36 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** One of the three steps that change the group of an account. */
+    sealed interface RegroupingUpdate extends ReferenceUpdate {
+        int account();
+    }
+
+    /** Stops the account's orders, and appends {@code group} if that is new. It is empty for none. */
+    record BeginRegrouping(int account, String group) implements RegroupingUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.groupChanges.beginChange(
+                    account, builder.getWritableAccounts().findOrAddGroup(group));
+        }
+    }
+
+    /** Changes the group, once the account has no order and every shard has all of its fills. */
+    record MoveAccount(int account) implements RegroupingUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.groupChanges.moveAccount(account);
+        }
+    }
+
+    /** Lets the account trade again, once its held lots count toward its new group. */
+    record EndRegrouping(int account) implements RegroupingUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.groupChanges.endChange(account);
+        }
+    }
+
     /** Sets a product's margin rate, in units of 10<sup>-4</sup>. */
     record SetMarginRate(String product, long marginRate) implements ReferenceUpdate {
         @Override

@@ -52,6 +52,9 @@ final class ReferenceUpdateCodec {
     private static final int SET_SPREAD = 40;
     private static final int REMOVE_SPREAD = 41;
     private static final int SET_CALENDAR_CHARGE = 42;
+    private static final int BEGIN_REGROUPING = 43;
+    private static final int MOVE_ACCOUNT = 44;
+    private static final int END_REGROUPING = 45;
 
     private ReferenceUpdateCodec() {}
 
@@ -121,6 +124,13 @@ final class ReferenceUpdateCodec {
         } else if (source instanceof AddSpread update) {
             output.writeByte(ADD_SPREAD);
             ReferenceDataCodec.writeSpread(update.spread(), output);
+        } else if (source instanceof ReferenceUpdate.BeginRegrouping update) {
+            output.writeByte(BEGIN_REGROUPING);
+            output.writeInt(update.account());
+            output.writeUTF(update.group());
+        } else if (source instanceof ReferenceUpdate.RegroupingUpdate update) {
+            output.writeByte(update instanceof ReferenceUpdate.MoveAccount ? MOVE_ACCOUNT : END_REGROUPING);
+            output.writeInt(update.account());
         } else if (source instanceof ReferenceUpdate.SetSpread update) {
             output.writeByte(SET_SPREAD);
             output.writeInt(update.index());
@@ -165,6 +175,9 @@ final class ReferenceUpdateCodec {
             case SET_SPREAD -> new ReferenceUpdate.SetSpread(input.readInt(), ReferenceDataCodec.readSpread(input));
             case REMOVE_SPREAD -> new ReferenceUpdate.RemoveSpread(input.readInt());
             case SET_CALENDAR_CHARGE -> new ReferenceUpdate.SetCalendarCharge(input.readUTF(), input.readLong());
+            case BEGIN_REGROUPING -> new ReferenceUpdate.BeginRegrouping(input.readInt(), input.readUTF());
+            case MOVE_ACCOUNT -> new ReferenceUpdate.MoveAccount(input.readInt());
+            case END_REGROUPING -> new ReferenceUpdate.EndRegrouping(input.readInt());
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };

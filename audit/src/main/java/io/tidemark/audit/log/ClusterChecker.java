@@ -7,6 +7,7 @@ import io.tidemark.audit.log.state.HolderBalances;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.Activity;
 import io.tidemark.audit.promise.AuditedPromise;
+import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.audit.promise.TransferKey;
 import io.tidemark.audit.promise.Violation;
 import io.tidemark.engine.feed.EngineListener;
@@ -21,9 +22,13 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.replication.channel.Outbox;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -91,6 +96,7 @@ public final class ClusterChecker {
         if (isQuiescent()) {
             IntStream.range(0, layout.shardCount()).mapToObj(this::getLedger).forEach(this::checkLoansAreHeld);
             checkPositionsAgree();
+            checkGroupLots();
         }
     }
 
@@ -238,6 +244,48 @@ public final class ClusterChecker {
                     .getPositions()
                     .checkAccount(referenceData, account, ledger.getPositions().store, "ledger");
         }
+    }
+
+    /** No fill shows the lots that have moved between groups, so each group's held lots are compared with its accounts' positions. */
+    private void checkGroupLots() {
+        ReferenceData data = getReferenceData();
+        List<Ledger> ledgers = IntStream.range(0, layout.shardCount())
+                .mapToObj(shard -> getLedger(shard).getStateMachine())
+                .toList();
+        if (!data.hasGroupChanges() || ledgers.stream().anyMatch(Ledger::isClosingDay)) {
+            return;
+        }
+        Map<Long, Long> expectedLots = new TreeMap<>();
+        ledgers.forEach(ledger -> ledger.getPools().forEach(pool -> expectedLots.put(pool.getResource(), 0L)));
+        for (int account = 0; account < data.getAccountCount(); account++) {
+            PositionStore positions = getLedger(layout.getOwnerShard(data.getAccountMember(account)))
+                    .getPositions()
+                    .store;
+            for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+                int contract = positions.getEntryContract(account, entry);
+                for (boolean isLong : new boolean[] {true, false}) {
+                    long lots = positions.getLots(account, contract, isLong);
+                    PositionResources.visitLimits(
+                            data,
+                            account,
+                            contract,
+                            isLong,
+                            (resource, weight) -> expectedLots.merge(resource, lots * weight, Long::sum));
+                }
+            }
+        }
+        expectedLots
+                .keySet()
+                .removeIf(resource -> ResourceIds.isFunds(resource) || !ResourceIds.isGroupLimit(resource));
+        expectedLots.forEach((resource, lots) -> {
+            long heldLots = ledgers.get(layout.getOwnerShard(ResourceIds.getOwner(resource)))
+                    .peekPool(resource)
+                    .getSettled();
+            if (heldLots != lots) {
+                throw Descriptions.createViolation(
+                        data, resource, "%s count as held, but its accounts hold %s", heldLots, lots);
+            }
+        });
     }
 
     private HolderBalances getBalances(int holder) {

@@ -27,6 +27,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.ExpiredLotsDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.HeldLotsChangeDecoder;
 import io.tidemark.protocol.wire.LoggedTransferDecoder;
 import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -117,6 +118,7 @@ final class LedgerChecker extends GroupChecker {
             hasSeenChangedRules = !opening.getProducts().equals(current.getProducts())
                     || !opening.getContracts().equals(current.getContracts())
                     || !opening.getSpreads().equals(current.getSpreads())
+                    || current.hasGroupChanges()
                     || !opening.getLimitOverrides().equals(current.getLimitOverrides());
         }
     }
@@ -151,6 +153,10 @@ final class LedgerChecker extends GroupChecker {
             case ExpiredLotsDecoder.TEMPLATE_ID ->
                 expiries.observeReceived(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
             case CorrectionResultDecoder.TEMPLATE_ID -> hasSeenChangedRules = true;
+            case HeldLotsChangeDecoder.TEMPLATE_ID -> {
+                HeldLotsChangeDecoder change = Messages.wrapDecoder(new HeldLotsChangeDecoder(), buffer, offset);
+                loanBook.getLoans(change.resource()).heldLots += change.weightedLots();
+            }
             case DayClosedDecoder.TEMPLATE_ID -> expiries.loadLimits(positions);
             case BarrierDecoder.TEMPLATE_ID -> {
                 BarrierDecoder barrier = Messages.wrapDecoder(new BarrierDecoder(), buffer, offset);

@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
             PositionCommands.BustTrade.class,
             PositionCommands.EnterTrade.class,
             PositionCommands.TransferPosition.class,
+            PositionCommands.SetGroup.class,
             MemberTokenCommand.AddMember.class,
             MemberTokenCommand.ReplaceToken.class,
             UserCommands.AddUser.class,

@@ -93,6 +93,7 @@ public final class LotReservations {
                 && outbox.isResponsive(gateway)
                 && row.account < referenceData.getAccountCount()
                 && row.contract < referenceData.getContractCount()
+                && !referenceData.isRegrouping(row.account)
                 && lots.tryReserveLots(row.account, row.contract, row.isBuy, row.quantity)) {
             countsByGateway[gateway]++;
             reserved.getEncoder()

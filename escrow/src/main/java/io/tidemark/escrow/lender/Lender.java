@@ -233,7 +233,7 @@ public final class Lender {
         }
     }
 
-    /** Adds held lots of a position limit that no loan has covered. What the pool lacks is pending, as after a lower limit. */
+    /** Adds held lots of a position limit that no loan has covered, or frees them if negative. What the pool lacks is pending, as after a lower limit. */
     public void addHeldLots(long resource, long weightedLots) {
         releaseHeldLots(resource, -weightedLots);
     }

@@ -129,16 +129,16 @@ public final class MassCancels {
         return null;
     }
 
-    public void cancelBlockedOrders(OrderSelection selection) {
+    public void cancelBlockedOrders(OrderSelection selection, Reason reason) {
         List<AccountState> candidates = accounts.getAccounts().stream()
                 .filter(account -> selection.includesAccount(settings.getReferenceData(), account.index))
                 .toList();
         int orderCount =
                 candidates.stream().mapToInt(account -> account.orderCount).sum();
-        if (tryCancelAtOnce(selection, candidates, orderCount, Reason.KILL_SWITCH) == null) {
-            cancelInSteps(selection, Reason.KILL_SWITCH, /* canSend= */ true);
+        if (tryCancelAtOnce(selection, candidates, orderCount, reason) == null) {
+            cancelInSteps(selection, reason, /* canSend= */ true);
         }
-        rejectParkedRequests(selection, /* userAccounts= */ null, Reason.KILL_SWITCH);
+        rejectParkedRequests(selection, /* userAccounts= */ null, reason);
     }
 
     /** Returns the groups of the engines to await, or null if the {@link CancelScan} takes the selection. */

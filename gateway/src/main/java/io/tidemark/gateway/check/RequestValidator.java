@@ -52,7 +52,7 @@ public final class RequestValidator {
         if (request.quantity > contracts.getMaxOrderQuantity(request.contract)) {
             return Reason.MAX_ORDER_SIZE;
         }
-        return account.isBlocked ? Reason.KILL_SWITCH : Reason.NONE;
+        return account.isBlocked ? account.getBlockReason() : Reason.NONE;
     }
 
     /** Returns the reason to reject, or {@code NONE}. */
@@ -72,7 +72,7 @@ public final class RequestValidator {
             return Reason.MAX_ORDER_SIZE;
         }
         if (account.isBlocked) {
-            return Reason.KILL_SWITCH;
+            return account.getBlockReason();
         }
         if (order.epoch != holder.getEpoch()) {
             return Reason.GATEWAY_FENCED;

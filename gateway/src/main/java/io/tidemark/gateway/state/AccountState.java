@@ -3,6 +3,7 @@ package io.tidemark.gateway.state;
 import io.tidemark.gateway.request.ParkedQueue;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.MarginMath;
 import java.io.DataInput;
@@ -19,11 +20,11 @@ public final class AccountState {
     public final int memberLimitRow;
 
     /** The index of its account group, or {@link ReferenceData#NO_GROUP}. */
-    public final int group;
+    public int group;
 
     // Valid only if the account has a group: the ledger shard that lends its limits, and its row in LimitSlices.
-    public final int groupShard;
-    public final int groupLimitRow;
+    public int groupShard;
+    public int groupLimitRow;
 
     public long lastSequence;
 
@@ -111,8 +112,10 @@ public final class AccountState {
     /** Owned by {@code SpreadExits}. */
     public boolean isExitingSpread;
 
-    /** Whether a kill switch of the account, its member or its group is engaged. */
+    /** Whether a kill switch of the account, its member or its group is engaged, or its group is changing. */
     public boolean isBlocked;
+
+    boolean isOnlyRegrouping;
 
     /** Null unless a request of the account waits for credit or a lease. */
     public @Nullable ParkedQueue queue;
@@ -120,13 +123,15 @@ public final class AccountState {
     /** The highest order id at the latest settlement, or 0 once the ids have started again. */
     long previousDayOrderId;
 
-    AccountState(int index, GatewayMember member, int group, int groupShard, int groupLimitRow) {
+    AccountState(int index, GatewayMember member) {
         this.index = index;
         this.member = member;
         memberLimitRow = member.limitRow;
-        this.group = group;
-        this.groupShard = groupShard;
-        this.groupLimitRow = groupLimitRow;
+    }
+
+    /** Is valid only if {@link #isBlocked}. */
+    public Reason getBlockReason() {
+        return isOnlyRegrouping ? Reason.ACCOUNT_REGROUPED : Reason.KILL_SWITCH;
     }
 
     /** Returns the id that a new order must exceed. An undecided order uses up its id until it is rejected. */

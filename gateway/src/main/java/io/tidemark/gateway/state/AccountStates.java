@@ -84,7 +84,7 @@ public final class AccountStates {
                 + 2L * settings.getReferenceData().getProductCount() * (members.size() + limitRowsByGroup.size());
     }
 
-    /** Adds the accounts that are new in the settings, and copies the state of the kill switches. */
+    /** Adds the accounts that are new in the settings, and copies their groups and the state of the kill switches. */
     public void applySettings() {
         ReferenceData referenceData = settings.getReferenceData();
         limits.setProductCount(referenceData.getProductCount());
@@ -98,7 +98,12 @@ public final class AccountStates {
             }
         }
         for (AccountState account : accounts) {
-            account.isBlocked = settings.isBlocked(account.index);
+            boolean hasKillSwitch = settings.isBlocked(account.index);
+            account.isOnlyRegrouping = !hasKillSwitch && referenceData.isRegrouping(account.index);
+            account.isBlocked = hasKillSwitch || account.isOnlyRegrouping;
+            if (account.group != referenceData.getAccountGroup(account.index)) {
+                setGroup(account, referenceData.getAccountGroup(account.index));
+            }
         }
     }
 
@@ -146,14 +151,21 @@ public final class AccountStates {
         }
     }
 
+    /** The account has no order that holds lots of the current epoch. */
+    private void setGroup(AccountState account, int group) {
+        account.group = group;
+        account.groupShard = layout.getOwnerShard(group);
+        account.groupLimitRow =
+                group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
+    }
+
     private void addAccount(int index, int memberIndex, int group) {
         GatewayMember member = members.computeIfAbsent(
                 memberIndex,
                 owner -> new GatewayMember(
                         owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
-        int groupLimitRow =
-                group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
-        AccountState account = new AccountState(index, member, group, layout.getOwnerShard(group), groupLimitRow);
+        AccountState account = new AccountState(index, member);
+        setGroup(account, group);
         accountsByIndex[index] = account;
         accounts.add(account);
         member.accounts.add(account);

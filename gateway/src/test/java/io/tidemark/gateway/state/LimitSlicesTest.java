@@ -14,7 +14,8 @@ class LimitSlicesTest extends GatewayFixture {
         Holder holder = gateway.getHolder();
         var limits = new LimitSlices(holder, /* settings= */ null, LimitSlices.MAX_LENGTH / 2);
         var member = new GatewayMember(MEMBER, 0, limits.addRow(), /* engineCount= */ 1, holder);
-        var account = new AccountState(GROUP_ACCOUNT, member, 0, 0, limits.addRow());
+        var account = new AccountState(GROUP_ACCOUNT, member);
+        account.groupLimitRow = limits.addRow();
         assertThat(limits.toIndex(member.limitRow, 0, true)).isEqualTo(limits.toIndex(account.groupLimitRow, 0, true));
 
         for (int repetition = 0; repetition < 2; repetition++) {

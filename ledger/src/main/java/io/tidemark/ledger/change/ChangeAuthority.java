@@ -22,6 +22,8 @@ import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.CorrectionResultDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
+import io.tidemark.protocol.wire.RegroupingStatusDecoder;
+import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.exchange.CarriedImbalance;
 import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.replication.entry.StateMachine;
@@ -66,6 +68,7 @@ public final class ChangeAuthority {
     private final Map<Long, Rollout> rolloutsByNumber = new TreeMap<>();
     private final RecentDecisions decisions = new RecentDecisions();
     private final PositionCorrections corrections;
+    private final Regroupings regroupings;
     private long changeCount;
     private @Nullable ProbedSettlement probedSettlement;
 
@@ -87,6 +90,7 @@ public final class ChangeAuthority {
         this.changeLog = changeLog;
         this.leases = leases;
         corrections = new PositionCorrections(shard);
+        regroupings = new Regroupings(shard, leases);
     }
 
     public void onCommand(LoggedCommandDecoder command) {
@@ -153,7 +157,12 @@ public final class ChangeAuthority {
         }
     }
 
+    public void onRegroupingStatus(RegroupingStatusDecoder status) {
+        regroupings.onStatus(status);
+    }
+
     public void advanceRollouts() {
+        regroupings.advanceRegroupings((key, update) -> startRollout(key, planner.planRegroupingStep(update)));
         if (probedSettlement != null) {
             checkProbe(probedSettlement);
         }
@@ -174,7 +183,9 @@ public final class ChangeAuthority {
                 advanceInOrder(rollout, writerStageCounts, readerStageCounts);
             }
             if (rollout.plan.kind() != ChangePlan.Kind.PROBE && rollout.isComplete(shard.layout, leases)) {
-                if (rollout.plan.kind() != ChangePlan.Kind.PRICE_BOUND) {
+                ReferenceUpdate.RegroupingUpdate step = rollout.subjects.findRegrouping();
+                if (rollout.plan.kind() != ChangePlan.Kind.PRICE_BOUND
+                        && (step == null || !regroupings.tryContinue(rollout.key, step))) {
                     changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
                 }
                 rollouts.remove();
@@ -199,7 +210,7 @@ public final class ChangeAuthority {
                 .filter(rollout -> rollout.key.equals(change.key()))
                 .findFirst()
                 .map(rollout -> change.withStatus(change.status(), rollout.describeProgress(shard.layout)))
-                .orElseThrow();
+                .orElseGet(() -> change.withStatus(change.status(), regroupings.describeProgress(change.key())));
     }
 
     public boolean isSuperseded(Command command) {
@@ -207,11 +218,13 @@ public final class ChangeAuthority {
     }
 
     public long getNextDeadlineNs() {
-        return probedSettlement == null ? StateMachine.NO_DEADLINE : probedSettlement.deadlineNs();
+        return Math.min(
+                regroupings.getNextDeadlineNs(),
+                probedSettlement == null ? StateMachine.NO_DEADLINE : probedSettlement.deadlineNs());
     }
 
     public int getRolloutCount() {
-        return rolloutsByNumber.size();
+        return rolloutsByNumber.size() + regroupings.getCount();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -224,6 +237,7 @@ public final class ChangeAuthority {
         }
         Snapshots.writeEach(output, rolloutsByNumber.values(), rollout -> rollout.writeSnapshot(output));
         corrections.writeSnapshot(output);
+        regroupings.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -238,6 +252,7 @@ public final class ChangeAuthority {
             rolloutsByNumber.put(rollout.changeNumber, rollout);
         });
         corrections.readSnapshot(input);
+        regroupings.readSnapshot(input);
     }
 
     /**
@@ -347,12 +362,19 @@ public final class ChangeAuthority {
         if (kind == ChangePlan.Kind.POSITION) {
             corrections.checkPlan(plan);
         }
+        ReferenceUpdate.RegroupingUpdate regrouping = subjects.findRegrouping();
+        if (regrouping != null) {
+            corrections.checkRegrouping(
+                    regrouping.account(),
+                    streamRollouts(ChangePlan.Kind.POSITION).map(rollout -> rollout.plan));
+        }
 
         int maxCount = senderMember == null ? MAX_ROLLOUT_COUNT : MAX_MEMBER_ROLLOUT_COUNT;
         if (streamRollouts(kind)
-                        .filter(rollout -> rollout.subjects.isHalt() == subjects.isHalt())
-                        .filter(rollout -> Objects.equals(CommandKeys.findMember(rollout.key), senderMember))
-                        .count()
+                                .filter(rollout -> rollout.subjects.isHalt() == subjects.isHalt())
+                                .filter(rollout -> Objects.equals(CommandKeys.findMember(rollout.key), senderMember))
+                                .count()
+                        + (regrouping == null ? 0 : regroupings.getCount())
                 >= maxCount) {
             throw new InvalidInputException(maxCount + " changes are in progress, which is the maximum");
         }

@@ -21,12 +21,15 @@ import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
 import io.tidemark.protocol.wire.ConfirmMarksDecoder;
 import io.tidemark.protocol.wire.CorrectionEndDecoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.GainReleaseDecoder;
+import io.tidemark.protocol.wire.HeldLotsChangeDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.RegroupingProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.protocol.wire.UserRemovalDecoder;
 import io.tidemark.protocol.wire.UserUpdateDecoder;
@@ -34,6 +37,7 @@ import io.tidemark.protocol.wire.UsersImportedDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.settings.ExchangeSettings;
+import io.tidemark.reference.settings.RegroupingProbes;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -96,7 +100,7 @@ public final class ChangeReceiver {
                 if (updates.stream().anyMatch(ReferenceUpdate::isListing)) {
                     corrector.onListing();
                 }
-                updates.forEach(this::onReferenceUpdate);
+                updates.forEach(update -> onReferenceUpdate(update, previousData));
                 members.adoptReferenceData();
             }
             case OperatorMarkDecoder.TEMPLATE_ID, PriceBoundDecoder.TEMPLATE_ID -> {
@@ -123,6 +127,12 @@ public final class ChangeReceiver {
                 }
             }
             case CloseDayDecoder.TEMPLATE_ID -> settlement.onCloseDay();
+            case HeldLotsChangeDecoder.TEMPLATE_ID -> {
+                HeldLotsChangeDecoder change = Messages.wrapDecoder(new HeldLotsChangeDecoder(), buffer, offset);
+                shard.lender.addHeldLots(change.resource(), change.weightedLots());
+            }
+            case RegroupingProbeDecoder.TEMPLATE_ID ->
+                onProbe(Messages.wrapDecoder(new RegroupingProbeDecoder(), buffer, offset));
             case CorrectionEndDecoder.TEMPLATE_ID -> {
                 CorrectionEndDecoder end = Messages.wrapDecoder(new CorrectionEndDecoder(), buffer, offset);
                 awaitLimits(end.changeNumber(), limits.recallExceededLimits(end));
@@ -179,7 +189,7 @@ public final class ChangeReceiver {
         });
     }
 
-    private void onReferenceUpdate(ReferenceUpdate update) {
+    private void onReferenceUpdate(ReferenceUpdate update, ReferenceData previousData) {
         if (update.setsMarginTerms() || update instanceof ReferenceUpdate.HedgeUpdate) {
             corrector.onMarginRateChange();
         } else if (update instanceof ReferenceUpdate.SetPriceLimits) {
@@ -188,6 +198,20 @@ public final class ChangeReceiver {
             changedResources.addAll(limits.applyDefault(defaultLimit));
         } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {
             changedResources.addAll(limits.applyOverride(override));
+        } else if (update instanceof ReferenceUpdate.MoveAccount move) {
+            limits.moveHeldLots(
+                    move.account(), previousData.getAccountGroup(move.account()), members.getAccountPositions());
+        } else if (update instanceof ReferenceUpdate.EndRegrouping end) {
+            changedResources.addAll(
+                    limits.recallExceededLimits(shard.getReferenceData().getAccountGroup(end.account())));
+        }
+    }
+
+    private void onProbe(RegroupingProbeDecoder probe) {
+        if (probe.forward() == Flag.TRUE) {
+            RegroupingProbes.forwardProbe(probe, /* isBusy= */ false, shard.layout, shard.writer);
+        } else {
+            RegroupingProbes.respondToProbe(probe, probe.busy() == Flag.TRUE, shard.layout, shard.writer);
         }
     }
 

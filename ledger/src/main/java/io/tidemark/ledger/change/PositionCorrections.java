@@ -15,6 +15,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Shard 0's part in the commands that change positions: it busts no trade twice, and words the engines' results. */
@@ -34,9 +36,21 @@ final class PositionCorrections {
         if (bustedTradeIds.contains(correction.bustedTradeId())) {
             throw new InvalidInputException("trade " + correction.bustedTradeId() + " is already busted");
         }
+        IntStream.of(correction.buyer(), correction.seller()).forEach(this::checkIsNotRegrouping);
         // The command would otherwise take effect whenever the engine returns.
         if (!shard.outbox.isResponsive(getEngineGroup(correction))) {
             throw new InvalidInputException(shard.layout.getGroupName(getEngineGroup(correction)) + " is unreachable");
+        }
+    }
+
+    /** A correction relies on the groups that its accounts had at its start, so it excludes a change of them. */
+    void checkRegrouping(int account, Stream<ChangePlan> runningPlans) {
+        checkIsNotRegrouping(account);
+        if (runningPlans
+                .map(PositionPlanner::decodePlan)
+                .anyMatch(running -> running.buyer() == account || running.seller() == account)) {
+            throw new InvalidInputException("a correction of account '"
+                    + shard.getReferenceData().getAccountName(account) + "' is in progress");
         }
     }
 
@@ -79,6 +93,13 @@ final class PositionCorrections {
 
     void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> bustedTradeIds.add(input.readLong()));
+    }
+
+    private void checkIsNotRegrouping(int account) {
+        if (account >= 0 && shard.getReferenceData().isRegrouping(account)) {
+            throw new InvalidInputException(
+                    "the group of account '" + shard.getReferenceData().getAccountName(account) + "' is changing");
+        }
     }
 
     private int getEngineGroup(PositionCorrectionDecoder correction) {

@@ -8,12 +8,15 @@ import io.tidemark.ledger.state.Shard;
 import io.tidemark.protocol.wire.CorrectionEndDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
+import io.tidemark.protocol.wire.HeldLotsChangeEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.reference.model.Contract;
 import io.tidemark.reference.model.LimitScope;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** The position limits of a shard's members and account groups, in weighted lots. */
@@ -53,11 +56,50 @@ public final class PositionLimits {
     /** Recalls the limits that the fills of a bust have taken beyond their capacity, and returns them. */
     public List<Long> recallExceededLimits(CorrectionEndDecoder end) {
         int product = shard.getReferenceData().getContract(end.contract()).product();
-        return recallSlices(LongStream.concat(
-                        listLimits(end.longAccount(), product, /* isLong= */ true),
-                        listLimits(end.shortAccount(), product, /* isLong= */ false))
-                .filter(resource -> shard.isOwnerOf(ResourceIds.getOwner(resource))
-                        && shard.lender.peekPool(resource).getPendingCapacity() > 0));
+        return recallExceededLimits(LongStream.concat(
+                listLimits(end.longAccount(), product, /* isLong= */ true),
+                listLimits(end.shortAccount(), product, /* isLong= */ false)));
+    }
+
+    /** Does the same for the group that an account has joined, which may be {@link ReferenceData#NO_GROUP}. */
+    public List<Long> recallExceededLimits(int group) {
+        int productCount =
+                group == ReferenceData.NO_GROUP ? 0 : shard.getReferenceData().getProductCount();
+        return recallExceededLimits(IntStream.range(0, productCount)
+                .boxed()
+                .flatMapToLong(product -> listSides(LimitScope.GROUP, group, product)));
+    }
+
+    /** Reports the account's lots to the shards of {@code previousGroup} and of its current group. Only its member's shard has any. */
+    public void moveHeldLots(int account, int previousGroup, PositionStore positions) {
+        ReferenceData data = shard.getReferenceData();
+        for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+            Contract contract = data.getContract(positions.getEntryContract(account, entry));
+            for (boolean isLong : new boolean[] {true, false}) {
+                long lots = contract.weight()
+                        * (isLong
+                                ? positions.getEntryLongLots(account, entry)
+                                : positions.getEntryShortLots(account, entry));
+                sendHeldLots(previousGroup, contract.product(), isLong, -lots);
+                sendHeldLots(data.getAccountGroup(account), contract.product(), isLong, lots);
+            }
+        }
+    }
+
+    private void sendHeldLots(int group, int product, boolean isLong, long weightedLots) {
+        if (group != ReferenceData.NO_GROUP && weightedLots != 0) {
+            shard.writer.send(
+                    shard.layout.getShardGroup(shard.layout.getOwnerShard(group)),
+                    shard.writer
+                            .begin(new HeldLotsChangeEncoder())
+                            .resource(ResourceIds.getGroupLimit(group, product, isLong))
+                            .weightedLots(weightedLots));
+        }
+    }
+
+    private List<Long> recallExceededLimits(LongStream resources) {
+        return recallSlices(resources.filter(resource ->
+                shard.lender.hasPool(resource) && shard.lender.getPool(resource).getPendingCapacity() > 0));
     }
 
     private LongStream listLimits(int account, int product, boolean isLong) {

@@ -150,6 +150,14 @@ public sealed interface Command {
     /** {@code AUTO} closes if the account holds the whole quantity on the other side, and otherwise opens. */
     record TradeSide(String account, Effect effect) {}
 
+    /**
+     * Moves an account and its held lots to another group, whatever that group's limits. Its live orders are cancelled, and new ones
+     * rejected until the command completes.
+     *
+     * @param group as in {@link NewAccount}
+     */
+    record SetGroup(String account, @Nullable String group) implements Command {}
+
     /** Adds a member without funds. {@code tokenHash} is the SHA-256 of its token in lower-case hexadecimal. */
     record AddMember(String member, String tokenHash) implements Command {}
 

@@ -52,7 +52,7 @@ public final class ExchangeSettings {
     /** The updates of the parts that precede the last one of a change. */
     private final List<ReferenceUpdate> pendingUpdates = new ArrayList<>();
 
-    /** A snapshot leaves out its accounts, which are nearly all of the data. No update changes an account. */
+    /** A snapshot leaves out its accounts, which are nearly all of the data.  */
     private final ReferenceData openingData;
 
     private ReferenceData referenceData;

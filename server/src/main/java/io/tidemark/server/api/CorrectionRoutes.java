@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The operations that change positions. The records are their bodies, which JSON parsing needs to be public. */
+/** The operations that change positions, or the group that they count toward. The records are their bodies, which JSON parsing needs to be public. */
 public final class CorrectionRoutes {
     public record LiquidationBody(
             String contract,
@@ -43,6 +43,8 @@ public final class CorrectionRoutes {
             @JsonInclude(JsonInclude.Include.NON_NULL) @Price @Nullable
             Long price) {}
 
+    public record GroupBody(String group) {}
+
     private CorrectionRoutes() {}
 
     static void addRoutes(ApiRouter api) {
@@ -50,6 +52,7 @@ public final class CorrectionRoutes {
         api.addChange("POST", "/trade-busts", CorrectionRoutes::bustTrade);
         api.addChange("POST", "/trades", CorrectionRoutes::enterTrade);
         api.addChange("POST", "/position-transfers", CorrectionRoutes::transferPosition);
+        api.addChange("PUT", "/accounts/{account}/group", CorrectionRoutes::setGroup);
     }
 
     private static Response liquidatePosition(ApiCall call) throws IOException {
@@ -90,5 +93,14 @@ public final class CorrectionRoutes {
                         body.longSide(),
                         body.quantity(),
                         body.price()));
+    }
+
+    /** The empty name stands for no group, so that a body without the field removes no account from its group. */
+    private static Response setGroup(ApiCall call) throws IOException {
+        return ChangeRoutes.executeCommand(
+                call,
+                new Command.SetGroup(
+                        call.getPathParameter("account"),
+                        call.readBody(GroupBody.class).group()));
     }
 }

@@ -13,7 +13,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /**
  * Sends events to a client of release 0.4.0 or earlier, which fails on the reasons of the desk's corrections. It gets their fills without
- * a reason, and their cancels as {@code cancel_requested}.
+ * a reason, and their cancels and rejects as {@code cancel_requested}.
  */
 public final class EarlierClientSink implements FrameSink {
     private static final int FIRST_VERSION_WITH_CORRECTIONS = 5;
@@ -42,8 +42,9 @@ public final class EarlierClientSink implements FrameSink {
         }
         UnsafeBuffer copy = null;
         for (int start = EventBatchWriter.HEADER_LENGTH; start < length; start += EventRing.EVENT_LENGTH) {
-            if (DeskOrderIds.isKind(
-                    Messages.wrapDecoder(decoder, buffer, offset + start).reason())) {
+            Reason reason =
+                    Messages.wrapDecoder(decoder, buffer, offset + start).reason();
+            if (DeskOrderIds.isKind(reason) || reason == Reason.ACCOUNT_REGROUPED) {
                 if (copy == null) {
                     copy = new UnsafeBuffer(new byte[length]);
                     copy.putBytes(0, buffer, offset, length);

@@ -42,7 +42,7 @@ class AuthorizationTest {
             operator | SetMark, SetProductMark, SetLead, SetMarkVolume, ConfirmMarks, SetMarginRate, SetPositionLimit
             operator | SetMaxOrderQuantity, SetHalt, SetPriceLimits, AddListings, AddMember, AddAccounts, SetKillSwitch
             operator | SetCloseExemption, ReleaseGains, Settle, SetSpread, RemoveSpread, SetCalendarCharge
-            operator | Liquidate, EnterTrade, TransferPosition, BustTrade
+            operator | Liquidate, EnterTrade, TransferPosition, BustTrade, SetGroup
             nobody | ImportUsers
             """);
 

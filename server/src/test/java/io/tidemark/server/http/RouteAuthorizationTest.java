@@ -59,7 +59,7 @@ class RouteAuthorizationTest {
             operator | PUT /products/{product}/max-order-quantity, PUT /products/{product}/halt, PUT /market/halt
             operator | POST /listings, POST /price-limits, POST /settlements, POST /settlements/dry-run
             operator | PUT /spreads, POST /spread-removals, PUT /products/{product}/calendar-charge
-            operator | POST /accounts/{account}/liquidations, POST /trade-busts, POST /trades, POST /position-transfers
+            operator | POST /accounts/{account}/liquidations, POST /trade-busts, POST /trades, POST /position-transfers, PUT /accounts/{account}/group
             """);
 
     private final Router router = new Router(token -> Optional.ofNullable(TestUsers.USERS_BY_NAME.get(token)));

@@ -7,6 +7,8 @@ import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
 import io.tidemark.client.OrderEvent;
 import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.protocol.admin.ExchangeInfo;
+import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
@@ -51,6 +53,10 @@ class CorrectionsTest {
                 .addAccount("B", "BUYER", 0, "")
                 .addMember("SELLER", "1000")
                 .addAccount("S", "SELLER", 1, "")
+                .addMember("JOINT", "100000")
+                .addAccount("J1", "JOINT", 0, "G")
+                .addAccount("J2", "JOINT", 1, "")
+                .addAccount("J3", "JOINT", 1, "")
                 .addMember("DEFAULTER", "1000")
                 .addAccount("D", "DEFAULTER", 1, "")
                 .build();
@@ -191,6 +197,26 @@ class CorrectionsTest {
                     "close");
             assertThat(desk.listPositions("OTHER", null))
                     .noneMatch(position -> position.contract().equals("X1"));
+        }
+    }
+
+    @Test
+    void regroupedAccountTakesItsLotsToTheGroup() throws Exception {
+        try (MemberClient member = MemberClient.connect(cluster.createMemberConfig("JOINT"), event -> {})) {
+            runDesk("enter-trade", "Y1", 15, 100, "--buyer", "J2", "--seller", "J3");
+
+            assertThat(runDesk("set-group", "J2", "G")).contains("Move account J2 to group G: completed");
+
+            assertThat(desk.listAccounts("JOINT"))
+                    .extracting(ExchangeInfo.AccountInfo::group)
+                    .containsExactly("G", "G", "");
+            assertThat(desk.listLimits(Scope.GROUP, "G", 1).get(0).held()).isEqualTo(15);
+            Order order = Order.createLimit("J1", 1, "Y1", Side.BUY, 6, BigDecimal.valueOf(90));
+            assertThat(member.placeOrder(order).get().reason()).isEqualTo(Reason.GROUP_POSITION_LIMIT);
+            api.expectStatus(200, "PUT", "/accounts/J2/group", "{'group':'NEW'}");
+            runDesk("set-group", "J1", "--none");
+            assertThat(member.placeOrder(order).get().reason()).isEqualTo(Reason.NONE);
+            api.expectStatus(400, "PUT", "/accounts/J2/group", "{}");
         }
     }
 

@@ -6,17 +6,19 @@ import io.tidemark.cli.desk.api.ApiClient;
 import io.tidemark.cli.desk.api.Arguments;
 import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.server.api.CorrectionRoutes;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that change positions. */
+/** The commands that change positions, or the group that they count toward. */
 public final class PositionCommands {
     enum PositionSide {
         LONG,
@@ -153,6 +155,33 @@ public final class PositionCommands {
                     "/position-transfers",
                     new CorrectionRoutes.PositionTransferBody(
                             fromAccount, toAccount, contract, side == PositionSide.LONG, quantity, parsePrice(price)));
+        }
+    }
+
+    @Command(
+            name = "set-group",
+            description = "Move an account and its held lots to another group. Its live orders are cancelled.")
+    public static final class SetGroup extends ChangeCommand {
+        @Parameters(index = "0", paramLabel = "ACCOUNT", description = "The account.")
+        String account;
+
+        @Parameters(index = "1", arity = "0..1", paramLabel = "GROUP", description = "A new name creates the group.")
+        @Nullable
+        String group;
+
+        @Option(names = "--none", description = "Take the account out of its group instead.")
+        boolean leavesGroup;
+
+        @Override
+        public void runCommand(ApiClient client) throws IOException {
+            if (leavesGroup == (group != null && !group.isEmpty())) {
+                throw new InvalidInputException("exactly one of GROUP and --none is required");
+            }
+            sendChange(
+                    client,
+                    "PUT",
+                    formatPath("accounts", account, "group"),
+                    new CorrectionRoutes.GroupBody(Objects.requireNonNullElse(group, "")));
         }
     }
 }

@@ -41,6 +41,7 @@ public final class ChangeCheck implements CommitListener {
     private final Map<String, SettingChange> settingChanges = new LinkedHashMap<>();
     private final Map<String, Call> restrictions = new LinkedHashMap<>();
 
+    private final List<Call> regroupings = new ArrayList<>();
     private final List<ForbiddenOrder> forbiddenOrders = new ArrayList<>();
 
     public ChangeCheck(SimulatedExchange exchange) {
@@ -121,7 +122,15 @@ public final class ChangeCheck implements CommitListener {
         if (setting != null) {
             settingChanges.put(setting.name(), new SettingChange(call, setting));
         }
-        if (command instanceof Command.SetMaxOrderQuantity size) {
+        if (command instanceof Command.SetGroup change) {
+            // The account can leave a blocked group before its undecided orders arrive.
+            int account = exchange.getReferenceData().requireAccount(change.account());
+            forbiddenOrders.removeIf(forbidden -> forbidden.order().account() == account
+                    && !forbidden.call().isAnswered()
+                    && getCommand(forbidden.change()) instanceof Command.SetKillSwitch killSwitch
+                    && killSwitch.scope() == Scope.GROUP);
+            regroupings.add(call);
+        } else if (command instanceof Command.SetMaxOrderQuantity size) {
             replaceRestriction("order size of " + size.product(), call);
         } else if (command instanceof Command.SetKillSwitch killSwitch) {
             replaceRestriction("kill switch of " + killSwitch.scope() + " " + killSwitch.id(), call);
@@ -165,7 +174,15 @@ public final class ChangeCheck implements CommitListener {
         return killSwitch.engaged()
                 && (killSwitch.scope() == Scope.GROUP
                         ? data.getAccountGroup(order.account()) == data.requireGroup(killSwitch.id())
+                                && !mayChangeGroup(order.account())
                         : data.getAccountMember(order.account()) == data.requireMember(killSwitch.id()));
+    }
+
+    private boolean mayChangeGroup(int account) {
+        String name = exchange.getReferenceData().getAccountName(account);
+        return regroupings.stream()
+                .anyMatch(call -> !call.isAnswered()
+                        && ((Command.SetGroup) getCommand(call)).account().equals(name));
     }
 
     private boolean isFencedAtEveryEngine(int gateway, int epoch) {

@@ -33,7 +33,8 @@ public final class LiveOrderCheck implements CommitListener {
     public void onRequest(Call call) {
         if (call.getRequest() instanceof SimulatedRequest.OperatorCommand request
                 && (request.command() instanceof Command.SetPositionLimit
-                        || request.command() instanceof Command.SetMaxOrderQuantity)) {
+                        || request.command() instanceof Command.SetMaxOrderQuantity
+                        || request.command() instanceof Command.SetGroup)) {
             limitChanges.add(call);
         }
     }

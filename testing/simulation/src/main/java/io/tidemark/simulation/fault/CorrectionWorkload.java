@@ -110,7 +110,7 @@ final class CorrectionWorkload {
         Optional<AuditedEvent> otherSide = fills.stream()
                 .filter(other -> other.tradeId() == fill.tradeId() && other.side() != fill.side())
                 .findAny();
-        int kind = random.nextInt(otherSide.isPresent() ? 5 : 3);
+        int kind = random.nextInt(otherSide.isPresent() ? 6 : 4);
         return switch (kind) {
             case 0 -> new Command.Liquidate(account, contract, isLong ? Side.SELL : Side.BUY, quantity, price);
             case 1 -> new Command.TransferPosition(account, otherAccount, contract, isLong, quantity, price);
@@ -121,6 +121,7 @@ final class CorrectionWorkload {
                         fill.price(),
                         drawSide(isLong ? otherAccount : account),
                         drawSide(isLong ? account : otherAccount));
+            case 3 -> new Command.SetGroup(account, random.nextInt(4) == 0 ? null : "G" + random.nextInt(4));
             default -> createBust(data, fill, otherSide.orElseThrow());
         };
     }

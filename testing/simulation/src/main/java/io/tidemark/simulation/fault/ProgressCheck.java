@@ -117,9 +117,14 @@ final class ProgressCheck {
         }
     }
 
-    /** The replacement of a token awaits even a fenced gateway, and a lower limit the orders that a gateway has sent to an engine. A change of positions awaits its fills. */
+    /**
+     * The replacement of a token awaits even a fenced gateway, and a lower limit the orders that a gateway has sent to
+     * an engine. A change of positions awaits its fills, and one of a group its cancels.
+     */
     private boolean canComplete(Command command) {
-        if (command instanceof Command.SetPositionLimit || command instanceof Command.PositionCommand) {
+        if (command instanceof Command.SetPositionLimit
+                || command instanceof Command.PositionCommand
+                || command instanceof Command.SetGroup) {
             return layout.listGroups(Role.GATEWAY)
                     .allMatch(gateway -> !topology.isConnected(authorityGroup, gateway)
                             || topology.countLinks(gateway, Role.ENGINE, SimulatedTopology.Link.CONNECTED)
@@ -186,7 +191,9 @@ final class ProgressCheck {
                 && topology.isConnected(gateway, engineGroup)
                 && topology.isConnected(gateway, getOwnerEngineGroup(order.contract()))
                 && isMarkPolled(order.contract())
-                && IntStream.of(data.getAccountMember(order.account()), data.getAccountGroup(order.account()))
+                && IntStream.of(
+                                data.getAccountMember(order.account()),
+                                exchange.getReferenceData().getAccountGroup(order.account()))
                         .filter(owner -> owner != ReferenceData.NO_GROUP)
                         .map(this::getOwnerGroup)
                         .allMatch(shard -> topology.isConnected(gateway, shard) && isConverged(shard));

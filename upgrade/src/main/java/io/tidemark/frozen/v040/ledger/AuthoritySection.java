@@ -39,5 +39,7 @@ final class AuthoritySection {
         Map<?, ?> rollouts = getField(authority, "rolloutsByNumber", Map.class);
         Snapshots.writeEach(output, rollouts.values(), rollout -> ((Rollout) rollout).writeSnapshot(output));
         output.writeInt(/* bustedTradeIds */ 0);
+        output.writeLong(/* probeCount */ 0);
+        output.writeInt(/* regroupings */ 0);
     }
 }
