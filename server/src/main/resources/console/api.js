@@ -56,12 +56,13 @@ async function runLimitedQuery(sendQuery) {
   }
 }
 
-export function putJson(path, body, { key, decisionTime, decisionOrder }, signal) {
+export function sendChange(method, path, body, { key, decisionTime, decisionOrder }, signal) {
   const headers = {
     'Idempotency-Key': key,
-    ...(decisionTime && { [LEDGER_TIME_HEADER]: decisionTime, 'Tidemark-Decision-Order': decisionOrder }),
+    ...(decisionTime && { [LEDGER_TIME_HEADER]: decisionTime }),
+    ...(decisionTime && decisionOrder && { 'Tidemark-Decision-Order': decisionOrder }),
   };
-  return sendRequest(path, { method: 'PUT', body: JSON.stringify(body), signal }, headers);
+  return sendRequest(path, { method, body: JSON.stringify(body), signal }, headers);
 }
 
 async function sendRequest(path, options, extraHeaders = {}) {

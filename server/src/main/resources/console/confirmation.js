@@ -1,6 +1,6 @@
 // The dialog that confirms a kill switch, sends it, and shows its progress.
 
-import { ApiError, getLedgerTime, putJson } from './api.js';
+import { ApiError, getLedgerTime, sendChange } from './api.js';
 import { findElement, setText } from './dom.js';
 import { formatTime } from './numbers.js';
 import { recentChanges } from './state.js';
@@ -8,10 +8,10 @@ import { recentChanges } from './state.js';
 /** The outcome is reported as unknown if the change is not seen as committed within this time. */
 const COMMIT_TIMEOUT_MS = 10_000;
 /** Exceeds the 30 s for which a node waits for a committed change to be in force. */
-const RESPONSE_TIMEOUT_MS = 45_000;
+export const RESPONSE_TIMEOUT_MS = 45_000;
 const PROGRESS_INTERVAL_MS = 250;
 /** Exceeds the interval of a double tap, whose second tap can hit the button that has just appeared. */
-const CONFIRM_DELAY_MS = 600;
+export const CONFIRM_DELAY_MS = 600;
 
 /** The request that the dialog shows. Its idempotency key makes a retry safe. */
 let shownRequest;
@@ -29,7 +29,7 @@ const getSwitchKey = (request) => `${getPath(request)} ${request.owner ?? ''}`;
 
 const describeRequest = ({ scope, id, owner, engaged }) => `${engaged ? 'Block' : 'Release'} ${scope} ${id}${owner ? " (the member's own switch)" : ''}`;
 
-const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
+export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join('-');
 
 const SENDER = generateKey();
 let decisionCount = 0;
@@ -101,7 +101,7 @@ async function submitKillSwitch(request) {
   setText('#confirmation-error', '');
   updateProgress();
   const timer = setInterval(updateProgress, PROGRESS_INTERVAL_MS);
-  const problem = await putJson(getPath(request), { engaged, owner }, request, controller.signal)
+  const problem = await sendChange('PUT', getPath(request), { engaged, owner }, request, controller.signal)
     .then((change) => describeOutcome(request, change))
     .catch((error) => describeFailure(request, error));
   clearInterval(timer);

@@ -1,6 +1,7 @@
 import { startActivityPanels } from './activity.js';
 import { apiEvents, clearToken, getJson, hasToken, storeToken } from './api.js';
 import { startControlPanels } from './controls.js';
+import { startCorrectionDialog } from './corrections.js';
 import { startCreditPanel } from './credit.js';
 import { findElement, setText } from './dom.js';
 import { startLimitPanel } from './limits.js';
@@ -40,6 +41,7 @@ function showConsole(user) {
     startMemberPanel();
   }
   startCreditPanel();
+  if (user.role === 'operator') startCorrectionDialog();
   if (!user.member) {
     startLimitPanel();
     startActivityPanels();

@@ -39,6 +39,7 @@ class ConsoleTest {
             checkMemberPanels();
             checkKillSwitch();
             assertThat(browser.takeErrors()).isEmpty();
+            checkCorrections();
             checkMarkupStaysText();
             browser.saveScreenshot(Path.of("target", "console.png"));
             checkFailuresAreShown();
@@ -66,6 +67,7 @@ class ConsoleTest {
         browser.typeText("#token", credentials.getFirstToken(UserRole.READ_ONLY) + "\n");
         browser.waitForText("#ready-count", "9 / 9");
         assertThat(browser.isDisplayed("#member-kill-switch")).isFalse();
+        assertThat(browser.isDisplayed("#correction-open")).isFalse();
         browser.clickElement("#sign-out");
         browser.typeText("#token", credentials.getFirstToken(UserRole.OPERATOR) + "\n");
     }
@@ -103,6 +105,26 @@ class ConsoleTest {
         browser.clickElement("#kill-switches table button");
         confirmDialog();
         assertThat(sellLots(1, 140)).isEqualTo(Reason.NONE);
+    }
+
+    private void checkCorrections() throws Exception {
+        browser.clickElement("#correction-open");
+        browser.clickElement("#correction-kind option:nth-child(4)");
+        browser.typeText("#correction [name=trade_id]", "7\n");
+        browser.clickElement("#correction-submit");
+        browser.waitForText("#correction-status", "trade_id 7 is not in the archive");
+        browser.typeText("#correction [name=trade_id]", "1\n");
+        browser.waitForText("#correction-status", "Check the values");
+        assertThat(trader.getQueries().listPositions("M100", null)).hasSize(1);
+        browser.saveScreenshot(Path.of("target", "console-correction.png"));
+
+        browser.clickElement("#correction-submit");
+
+        browser.waitForText("#correction-status", "buys 90 X1 from account A100 (open) at 100: completed");
+        assertThat(trader.getQueries().listPositions("M100", null)).isEmpty();
+        browser.clickElement("#correction-close");
+        browser.waitForText("#changes", "Bust trade 1");
+        browser.waitForText("#margin-calls", "None");
     }
 
     private void checkMarkupStaysText() throws Exception {
