@@ -174,13 +174,9 @@ final class ReportCommands {
                     client.readJson("/exchange").get("products"),
                     new Table()
                             .addText("product")
-                            .addNumbers(
-                                    "margin_rate",
-                                    "calendar_charge",
-                                    "member_limit",
-                                    "group_limit",
-                                    "max_order_quantity")
-                            .addText("halted"));
+                            .addNumbers("margin_rate", "member_limit", "group_limit", "max_order_quantity")
+                            .addText("halted")
+                            .addNumbers("calendar_charge"));
         }
     }
 

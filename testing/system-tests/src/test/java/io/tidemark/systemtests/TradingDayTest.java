@@ -195,7 +195,7 @@ class TradingDayTest {
         cluster.startMissingNodes();
         fund.reconnect();
         assertThat(runDesk("contracts")).startsWith("Trading day 2").containsPattern("X1 +X +94 +94 +85 +103");
-        assertThat(runDesk("products")).containsPattern("X +0.2 +0.00 +1,000 +1,000 +20");
+        assertThat(runDesk("products")).containsPattern("X +0.2 +1,000 +1,000 +20");
     }
 
     private void tradeOnTheNextDay() throws Exception {
