@@ -165,7 +165,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             Outbox outbox,
             LedgerListener listener) {
         shard = new Shard(index, layout, exchange.referenceData(), opening, policy, outbox);
-        marks = new Marks(shard);
+        marks = new Marks(shard.settings);
         members = new Members(shard, marks, exchange);
         corrector = new RevaluationScheduler(shard, marks, members);
         leases = new GrantedLeases(shard, listener);
@@ -396,27 +396,46 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         }
     }
 
-    /** Losses and margin are recorded before withdrawals are decided, and both before anything is granted. */
+    /** Each phase uses what the earlier ones have recorded, so nothing is paid out or lent that a loss of this entry needs. */
     @Override
     public void endEntry() {
         publishFills();
+        reclaimLostGateways();
+        corrector.runSlice(this::onRevalued);
+        advanceSettlement();
+        reviewFunds();
+        shard.lender.endEntry();
+        reportProgress();
+    }
+
+    private void reclaimLostGateways() {
         leases.endEntry();
         confirmations.confirmReclaimedEpochs();
         termsCredits.updateLostGateways(leases);
-        corrector.runSlice(this::onRevalued);
+    }
+
+    /** Leaves every member's figures final for this entry, and in its pool. */
+    private void advanceSettlement() {
         int tradingDay = getTradingDay();
         settlement.settleIfReady();
         if (tradingDay != getTradingDay()) {
             monitor.onDaySettled();
-            stepPermits.forgetStepLosses(member -> members.getMember(member).getMarginCall() > 0);
+            stepPermits.forgetStepLosses(member -> members.computeMarginCall(members.getMember(member)) > 0);
         }
         publishFills();
         deficits.publishChanges();
         recorder.followSettlement();
+    }
+
+    /** Holds for stale feeds precede withdrawals, and a paid withdrawal lowers the equity that margin calls and shortfalls use. */
+    private void reviewFunds() {
         monitor.reviewFeeds();
         transfers.advanceWithdrawals();
         monitor.reviewMembers(termsCredits);
-        shard.lender.endEntry();
+    }
+
+    /** These messages follow the entry's grants and recalls in each channel, so their recipients have those first. */
+    private void reportProgress() {
         deferrals.reviewFeeds();
         corrector.sendNotice();
         receiver.completeChanges();
@@ -584,7 +603,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
 
     /** Returns the requirement of the reported positions of a member that this shard owns. */
     public long getRequirement(int member) {
-        return members.getMember(member).getRequirement();
+        return members.computeRequirement(members.getMember(member));
     }
 
     /** Returns the cash of a member that this shard owns. */

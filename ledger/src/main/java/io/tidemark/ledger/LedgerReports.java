@@ -226,7 +226,7 @@ final class LedgerReports {
                 loans.add(new LedgerFunds.Loan(holder, outstanding, isAllInDoubt ? outstanding : inDoubt));
             }
         }
-        long requirement = member.getRequirement();
+        long requirement = members.computeRequirement(member);
         long collected = Math.min(requirement, centsAtLedger);
         return new LedgerFunds(
                 shard.getReferenceData().getMember(member.index).name(),
@@ -236,7 +236,7 @@ final class LedgerReports {
                 pool.getCapacity(),
                 collected,
                 requirement,
-                member.getMarginCall(),
+                members.computeMarginCall(member),
                 pool.getPendingCapacity(),
                 requirement - collected,
                 centsAtLedger - collected,

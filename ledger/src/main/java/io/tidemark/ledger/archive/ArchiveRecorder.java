@@ -2,7 +2,6 @@ package io.tidemark.ledger.archive;
 
 import io.tidemark.ledger.settlement.Settlement;
 import io.tidemark.ledger.state.LedgerMember;
-import io.tidemark.ledger.state.Marks;
 import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.ledger.state.TransferRequest;
@@ -52,7 +51,8 @@ public final class ArchiveRecorder {
         if (archive.isStarted()) {
             return;
         }
-        var settled = new Valuation(0, shard.getReferenceData(), Marks.listSettlementPrices(shard.getReferenceData()));
+        var settled =
+                new Valuation(0, shard.getReferenceData(), Valuation.listSettlementPrices(shard.getReferenceData()));
         boolean isWhole = settlement.getRequestedDay() == settlement.getTradingDay();
         for (LedgerMember member : members.listMembers()) {
             isWhole &= isUnchangedSince(settled, member);

@@ -83,7 +83,7 @@ public final class DenialDeferrals {
             if (!shard.getFundsPool(member).hasBlockedRequest()) {
                 requestTimesNs.remove(index);
             } else if (shard.getNowNs() >= requestTimeNs + FEED_TIMEOUT_NS
-                    || monitor.requireCurrentMarks(member, requestTimeNs)) {
+                    || monitor.memberFeeds.requireCurrentMarks(member, requestTimeNs)) {
                 requestTimesNs.remove(index);
                 member.denialVersion = marks.getVersion();
                 corrector.requireCurrentTerms(member);

@@ -9,6 +9,7 @@ import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.ledger.state.WideSum;
 import io.tidemark.ledger.valuation.FeedMonitor;
+import io.tidemark.ledger.valuation.MemberFeeds;
 import io.tidemark.ledger.valuation.ReportedExposures;
 import io.tidemark.ledger.valuation.RevaluationScheduler;
 import io.tidemark.ledger.valuation.StaleExposure;
@@ -37,6 +38,7 @@ public final class FundsMonitor {
     private final GrantedLeases leases;
     private final FeedMonitor feeds;
     private final FundingStatuses fundingStatuses;
+    public final MemberFeeds memberFeeds;
     public final ReportedExposures exposures;
     public final UnreachableEngines unreachableEngines;
 
@@ -82,6 +84,7 @@ public final class FundsMonitor {
         this.leases = leases;
         this.feeds = feeds;
         fundingStatuses = new FundingStatuses(shard);
+        memberFeeds = new MemberFeeds(shard, marks, members, feeds);
         exposures = new ReportedExposures(shard);
         unreachableEngines = new UnreachableEngines(shard, members);
     }
@@ -167,28 +170,6 @@ public final class FundsMonitor {
                 updateHold(member);
             }
         }
-    }
-
-    public boolean hasStaleFeed(LedgerMember member) {
-        return feeds.hasStaleFeed()
-                && (listContracts(member).intersects(feeds.getStaleContracts())
-                        || (hasLentCredit(member) && !feeds.getStaleEngines().isEmpty()));
-    }
-
-    /** Returns whether the fills and prices that affect the member are current as of {@code timeNs}, and probes for the others. */
-    public boolean requireCurrentFeeds(LedgerMember member, long timeNs) {
-        boolean areCurrent = requireContracts(listContracts(member), timeNs);
-        for (int engine = 0; hasLentCredit(member) && engine < shard.layout.engineCount(); engine++) {
-            areCurrent &= feeds.requireFills(engine, timeNs);
-        }
-        return areCurrent;
-    }
-
-    /** Like {@link #requireCurrentFeeds} for the member's contracts alone, but waits for no stale one. */
-    boolean requireCurrentMarks(LedgerMember member, long timeNs) {
-        BitSet contracts = listContracts(member);
-        contracts.andNot(feeds.getStaleContracts());
-        return requireContracts(contracts, timeNs);
     }
 
     public void reviewMembers(TermsCredits termsCredits) {
@@ -278,30 +259,13 @@ public final class FundsMonitor {
         return staleExposure.computeLoss(member, members.getMemberPositions(), marks);
     }
 
-    /** A shard sees no orders, so credit that is lent out may have filled on any engine. */
-    private boolean hasLentCredit(LedgerMember member) {
-        return shard.getFundsPool(member).getOutstanding() != 0;
-    }
-
-    private BitSet listContracts(LedgerMember member) {
-        return member.unconfirmedFills.listContracts(member.index, members.getMemberPositions(), marks);
-    }
-
-    private boolean requireContracts(BitSet contracts, long timeNs) {
-        boolean areCurrent = true;
-        for (int contract = contracts.nextSetBit(0); contract >= 0; contract = contracts.nextSetBit(contract + 1)) {
-            areCurrent &= feeds.requireContract(contract, timeNs);
-        }
-        return areCurrent;
-    }
-
     private void reviewMarginCall(LedgerMember member) {
         boolean isCandidate = marginCallCandidates.get(member.index)
                 || membersInMarginCall.get(member.index)
                 || unpolledMarginCalls.containsKey(member.index)
                 || unconfirmedMarginCalls.containsKey(member.index)
                 || exceedsEquity(member);
-        boolean isInMarginCall = isCandidate && member.getMarginCall() > 0;
+        boolean isInMarginCall = isCandidate && members.computeMarginCall(member) > 0;
         if (isInMarginCall && !membersInMarginCall.get(member.index)) {
             if (!confirmMarginCall(member)) {
                 return;
@@ -325,7 +289,7 @@ public final class FundsMonitor {
     /** A fill looks like a loss at marks that are older than it, so a margin call starts only at marks whose polls followed the fill. */
     private boolean confirmMarginCall(LedgerMember member) {
         long fillTimeNs = unpolledMarginCalls.computeIfAbsent(member.index, index -> member.lastLosingFillTimeNs);
-        return (unconfirmedMarginCalls.containsKey(member.index) || requireCurrentMarks(member, fillTimeNs))
+        return (unconfirmedMarginCalls.containsKey(member.index) || memberFeeds.requireCurrentMarks(member, fillTimeNs))
                 && corrector.requireVersion(
                         member, unconfirmedMarginCalls.computeIfAbsent(member.index, index -> marks.getVersion()));
     }
@@ -346,7 +310,8 @@ public final class FundsMonitor {
     private void reviewShortfall(LedgerMember member, TermsCredits termsCredits) {
         Pool pool = shard.getFundsPool(member);
         if (exceedsEquity(member) && pool.getOutstanding() + pool.getWithheldCredit() > 0) {
-            getOrAddShortfall(member).reviewExcess(members.getHedgeCredits(), marks, corrector, this, termsCredits);
+            getOrAddShortfall(member)
+                    .reviewExcess(members, marks, corrector, memberFeeds, termsCredits, upgradingGateways);
         } else {
             shortfalls.remove(member.index);
         }

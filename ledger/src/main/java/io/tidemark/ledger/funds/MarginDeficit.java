@@ -7,8 +7,10 @@ import io.tidemark.ledger.state.HedgeCredits;
 import io.tidemark.ledger.state.LedgerCounter;
 import io.tidemark.ledger.state.LedgerMember;
 import io.tidemark.ledger.state.Marks;
+import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.ledger.state.WideSum;
+import io.tidemark.ledger.valuation.MemberFeeds;
 import io.tidemark.ledger.valuation.RevaluationScheduler;
 import io.tidemark.ledger.valuation.TermsCredits;
 import io.tidemark.protocol.Messages;
@@ -22,6 +24,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -82,11 +85,13 @@ final class MarginDeficit {
     }
 
     void reviewExcess(
-            HedgeCredits credits,
+            Members members,
             Marks marks,
             RevaluationScheduler corrector,
-            FundsMonitor monitor,
-            TermsCredits termsCredits) {
+            MemberFeeds feeds,
+            TermsCredits termsCredits,
+            BitSet upgradingGateways) {
+        HedgeCredits credits = members.getHedgeCredits();
         Pool pool = shard.getFundsPool(member);
         Frozen[] frozen = new Frozen[caps.length];
         Arrays.setAll(frozen, gateway -> new Frozen());
@@ -97,13 +102,13 @@ final class MarginDeficit {
             }
         }
         // Behind a stale feed, what looks used may be the credit of a hedge that only the gateway knows yet.
-        boolean countsExcessUse = monitor.hasStaleFeed(member);
-        long excess = member.getRequirement() - member.getMarkedEquity();
+        boolean countsExcessUse = feeds.hasStaleFeed(member);
+        long excess = members.computeRequirement(member) - member.getMarkedEquity();
         boolean hasOrders = false;
         boolean isResponseDue = false;
         for (int gateway = 0; gateway < caps.length; gateway++) {
             int epoch = leases.getLiveEpoch(gateway);
-            boolean isUpgrading = monitor.upgradingGateways.get(gateway) && pool.getCommitted(gateway, epoch) > 0;
+            boolean isUpgrading = upgradingGateways.get(gateway) && pool.getCommitted(gateway, epoch) > 0;
             if (pool.isSwept(gateway, epoch) && !isUpgrading) {
                 frozen[gateway].total = Math.min(caps[gateway], pool.getCommitted(gateway, epoch));
                 long unused = frozen[gateway].getUnused();
@@ -119,7 +124,7 @@ final class MarginDeficit {
         }
         if (!hasOrders || excess <= 0) {
             resetConfirmation();
-        } else if (confirmExcess(marks, corrector, monitor) && !isResponseDue) {
+        } else if (confirmExcess(marks, corrector, feeds) && !isResponseDue) {
             lowerCaps(frozen, excess);
             resetConfirmation();
         }
@@ -142,7 +147,7 @@ final class MarginDeficit {
     }
 
     /** Returns whether the excess has lasted for the delay, and holds at the marks that the engines had committed at its end. */
-    private boolean confirmExcess(Marks marks, RevaluationScheduler corrector, FundsMonitor monitor) {
+    private boolean confirmExcess(Marks marks, RevaluationScheduler corrector, MemberFeeds feeds) {
         if (confirmationTimeNs == StateMachine.NO_DEADLINE) {
             confirmationTimeNs = shard.getNowNs() + CONFIRMATION_DELAY_NS;
             requestReserveReleases();
@@ -151,7 +156,7 @@ final class MarginDeficit {
             return false;
         }
         if (confirmationVersion == NO_VERSION) {
-            if (!monitor.requireCurrentMarks(member, confirmationTimeNs)) {
+            if (!feeds.requireCurrentMarks(member, confirmationTimeNs)) {
                 return false;
             }
             confirmationVersion = marks.getVersion();

@@ -114,7 +114,7 @@ public final class Settlement {
         expiredPositions.closePositions();
         // An operator's mark may have followed the close, so profit is taken at the settlement prices themselves.
         ReferenceData referenceData = shard.getReferenceData();
-        Valuation closing = new Valuation(closingVersion, referenceData, Marks.listSettlementPrices(referenceData));
+        Valuation closing = new Valuation(closingVersion, referenceData, Valuation.listSettlementPrices(referenceData));
         for (LedgerMember member : members.listMembers()) {
             settleMember(member, closing);
         }
@@ -196,8 +196,8 @@ public final class Settlement {
                 member.withdrawals,
                 profit,
                 closingCash,
-                member.getRequirement(),
-                member.getMarginCall(),
+                members.computeRequirement(member),
+                members.computeMarginCall(member),
                 member.fillCount,
                 listPositions(member)));
         member.openingCash = closingCash;

@@ -21,8 +21,8 @@ public final class GatewayTerms {
     /** The maps have the highest value that a change which the gateway has not acknowledged has lowered. */
     public record Terms(
             int spreadCount, Map<Integer, Long> marginRatesByProduct, Map<Integer, Long> minMarginsByContract) {
-        boolean differsFrom(Valuation valuation) {
-            return spreadCount < valuation.spreadCount
+        boolean differsFrom(int currentSpreadCount) {
+            return spreadCount < currentSpreadCount
                     || !marginRatesByProduct.isEmpty()
                     || !minMarginsByContract.isEmpty();
         }

@@ -23,10 +23,9 @@ public final class LedgerMember {
     /** The gross margin of the reported positions, less the hedge credit of the confirmed ones. */
     public final WideSum margin = new WideSum();
 
-    /** A cache of {@link HedgeCredits#listUnconfirmedAccounts}, which may also have confirmed accounts. */
+    /** A cache of {@code HedgeCredits.listUnconfirmedAccounts}, which may also have confirmed accounts. */
     final ArrayList<AccountCredit> unconfirmedAccounts = new ArrayList<>();
 
-    private final HedgeCredits hedgeCredits;
     public final UnconfirmedFills unconfirmedFills = new UnconfirmedFills();
     public Valuation valuation;
 
@@ -54,8 +53,7 @@ public final class LedgerMember {
     public long withdrawals;
     public long fillCount;
 
-    LedgerMember(int index, long openingCash, Valuation valuation, HedgeCredits hedgeCredits) {
-        this.hedgeCredits = hedgeCredits;
+    LedgerMember(int index, long openingCash, Valuation valuation) {
         this.index = index;
         this.openingCash = openingCash;
         this.valuation = valuation;
@@ -67,11 +65,6 @@ public final class LedgerMember {
 
     public long getMargin() {
         return margin.divideRoundingDown(1);
-    }
-
-    /** Takes time linear in the portfolios with unconfirmed fills that have changed since the previous call. */
-    public long getRequirement() {
-        return hedgeCredits.computeRequirement(this);
     }
 
     public long getMarkedEquity() {
@@ -91,10 +84,6 @@ public final class LedgerMember {
     /** A loss never makes the sum negative, because its counterparty may have withdrawn it already. */
     public void addSettlementProfit(long settledProfit) {
         settlementGains = Math.max(0, WideSum.clampResult(settlementGains + settledProfit));
-    }
-
-    public long getMarginCall() {
-        return Math.max(0, getRequirement() - getMarkedEquity());
     }
 
     void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {

@@ -3,8 +3,8 @@ package io.tidemark.ledger.state;
 import io.tidemark.marks.PriceBounds;
 import io.tidemark.marks.PriceSets;
 import io.tidemark.protocol.base.Snapshots;
-import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.settings.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Marks {
     public final PriceSets priceSets;
 
-    private final Shard shard;
+    private final ExchangeSettings settings;
 
     // By contract.
     private long[] prices = {};
@@ -33,34 +33,28 @@ public final class Marks {
     /** A cache, so it is not in snapshots. */
     private @Nullable Valuation valuation;
 
-    public Marks(Shard shard) {
-        this.shard = shard;
-        priceSets = new PriceSets(shard.getReferenceData());
+    public Marks(ExchangeSettings settings) {
+        this.settings = settings;
+        priceSets = new PriceSets(settings.getReferenceData());
         adoptReferenceData();
-    }
-
-    public static long[] listSettlementPrices(ReferenceData referenceData) {
-        return referenceData.getContracts().stream()
-                .mapToLong(Contract::settlementPrice)
-                .toArray();
     }
 
     /** Adds the new contracts at their settlement prices, and widens the limits. */
     public void adoptReferenceData() {
-        List<Contract> contracts = shard.getReferenceData().getContracts();
-        priceSets.setReferenceData(shard.getReferenceData());
+        List<Contract> contracts = settings.getReferenceData().getContracts();
+        priceSets.setReferenceData(settings.getReferenceData());
         int knownCount = prices.length;
         prices = Arrays.copyOf(prices, contracts.size());
         confirmationCounts = Arrays.copyOf(confirmationCounts, prices.length);
         for (int index = knownCount; index < prices.length; index++) {
             prices[index] = contracts.get(index).settlementPrice();
         }
-        bounds.applyLimits(shard.getReferenceData());
+        bounds.applyLimits(settings.getReferenceData());
     }
 
     /** Follows the last engine's close. */
     public void beginDay() {
-        bounds.beginDay(shard.getReferenceData());
+        bounds.beginDay(settings.getReferenceData());
         boundsRevision++;
     }
 
@@ -118,7 +112,7 @@ public final class Marks {
 
     public Valuation getValuation() {
         if (valuation == null || valuation.version != version) {
-            valuation = new Valuation(version, shard.getReferenceData(), prices);
+            valuation = new Valuation(version, settings.getReferenceData(), prices);
         }
         return valuation;
     }
@@ -138,6 +132,6 @@ public final class Marks {
         Snapshots.readLongs(input, prices);
         Snapshots.readLongs(input, confirmationCounts);
         bounds.readSnapshot(input);
-        priceSets.readSnapshot(input, shard.getReferenceData());
+        priceSets.readSnapshot(input, settings.getReferenceData());
     }
 }

@@ -60,7 +60,7 @@ public final class Members {
         for (; knownMemberCount < referenceData.getMemberCount(); knownMemberCount++) {
             if (shard.isOwnerOf(knownMemberCount)) {
                 long equity = referenceData.getMember(knownMemberCount).equityCents();
-                LedgerMember member = new LedgerMember(knownMemberCount, equity, marks.getValuation(), hedgeCredits);
+                LedgerMember member = new LedgerMember(knownMemberCount, equity, marks.getValuation());
                 members.add(member);
                 membersByIndex.put(member.index, member);
             }
@@ -154,6 +154,15 @@ public final class Members {
         member.fillCount++;
     }
 
+    /** Takes time linear in the member's accounts with unconfirmed fills. */
+    public long computeRequirement(LedgerMember member) {
+        return hedgeCredits.computeRequirement(member);
+    }
+
+    public long computeMarginCall(LedgerMember member) {
+        return Math.max(0, computeRequirement(member) - member.getMarkedEquity());
+    }
+
     public void markChanged(LedgerMember member) {
         changedMembers.set(member.index);
     }
@@ -183,7 +192,7 @@ public final class Members {
     /** Returns the part of the member's profit that does not count toward a withdrawal, in cents. */
     public long computeUnconfirmedProfit(LedgerMember member) {
         return member.unconfirmedFills.computeUnconfirmedProfit(
-                member, memberPositions, marks, shard.getReferenceData());
+                member.index, member.profit, member.valuation, memberPositions, marks, shard.getReferenceData());
     }
 
     /** Returns how far the member's requirement can rise at the adverse ends of its contracts' ranges, in cents. */

@@ -80,22 +80,23 @@ public final class UnconfirmedFills {
     }
 
     /** Returns the part of the member's profit that does not count toward a withdrawal, in cents. */
-    long computeUnconfirmedProfit(LedgerMember member, PositionStore positions, Marks marks, ReferenceData data) {
+    long computeUnconfirmedProfit(
+            int member, WideSum profit, Valuation valuation, PositionStore positions, Marks marks, ReferenceData data) {
         var worstProfit = new WideSum();
-        worstProfit.copyFrom(member.profit);
-        listContracts(member.index, positions, marks).stream().forEach(contract -> {
-            long netLots = positions.getLots(member.index, contract, /* longSide= */ true)
-                    - positions.getLots(member.index, contract, /* longSide= */ false);
+        worstProfit.copyFrom(profit);
+        listContracts(member, positions, marks).stream().forEach(contract -> {
+            long netLots = positions.getLots(member, contract, /* longSide= */ true)
+                    - positions.getLots(member, contract, /* longSide= */ false);
             ContractPrices prices = marks.priceSets.getPrices(contract);
             worstProfit.add(computeWorstChange(
                     getTotals(contract, marks),
                     netLots,
-                    member.valuation.getLotValue(contract),
+                    valuation.getLotValue(contract),
                     data.computeLotValue(contract, prices.low),
                     data.computeLotValue(contract, prices.high)));
         });
         return importedProfit
-                + member.profit.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT)
+                + profit.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT)
                 - worstProfit.divideRoundingDown(MarginMath.VALUE_UNITS_PER_CENT);
     }
 

@@ -40,10 +40,16 @@ public final class Valuation {
         setTerms(referenceData, marks.clone());
     }
 
+    public static long[] listSettlementPrices(ReferenceData referenceData) {
+        return referenceData.getContracts().stream()
+                .mapToLong(Contract::settlementPrice)
+                .toArray();
+    }
+
     /** Adds the products and contracts that are new in {@code current}, at their settlement prices. */
     public void addContracts(ReferenceData current) {
         if (marks.length < current.getContractCount() || marginRates.length < current.getProductCount()) {
-            long[] extendedMarks = Marks.listSettlementPrices(current);
+            long[] extendedMarks = listSettlementPrices(current);
             System.arraycopy(marks, 0, extendedMarks, 0, marks.length);
             setTerms(restoreTerms(current, marginRates, minMargins, spreadCount), extendedMarks);
         }
@@ -51,7 +57,7 @@ public final class Valuation {
 
     /** Returns this valuation with no more spreads, and no lower margin rates or minimum margins, than {@code terms} has. */
     public Valuation applyGatewayTerms(ReferenceData current, GatewayTerms.Terms terms) {
-        return terms.differsFrom(this)
+        return terms.differsFrom(spreadCount)
                 ? valuationsByTerms.computeIfAbsent(terms, unused -> createGatewayValuation(current, terms))
                 : this;
     }

@@ -179,7 +179,7 @@ public final class Transfers {
 
     private boolean tryFinishWithdrawal(Withdrawal withdrawal) {
         LedgerMember member = members.getMember(withdrawal.request.member());
-        Reason outcome = withdrawal.decideOutcome(shard, marks, corrector, monitor, deficits, member);
+        Reason outcome = withdrawal.decideOutcome(shard, marks, members, corrector, monitor, deficits, member);
         if (outcome != null) {
             finishTransfer(member, withdrawal.request, withdrawal.actor, outcome);
         }

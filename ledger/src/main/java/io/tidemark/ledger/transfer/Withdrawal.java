@@ -6,6 +6,7 @@ import io.tidemark.ledger.funds.FundsMonitor;
 import io.tidemark.ledger.settlement.NegativeBalances;
 import io.tidemark.ledger.state.LedgerMember;
 import io.tidemark.ledger.state.Marks;
+import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.ledger.state.TransferRequest;
 import io.tidemark.ledger.valuation.RevaluationScheduler;
@@ -72,24 +73,25 @@ final class Withdrawal {
     Reason decideOutcome(
             Shard shard,
             Marks marks,
+            Members members,
             RevaluationScheduler corrector,
             FundsMonitor monitor,
             NegativeBalances deficits,
             LedgerMember member) {
-        HoldStatus status = advancePhase(shard, marks, corrector, monitor, deficits, member);
+        HoldStatus status = advancePhase(shard, marks, members, corrector, monitor, deficits, member);
         // A refusal is final, and a close or a price move in transit could cover the amount, though never one above the
         // cash.
         if (status == HoldStatus.UNCOVERED && !areFeedsCurrent && request.amount() <= member.getCash()) {
             status = HoldStatus.WAITING;
-            if (monitor.requireCurrentFeeds(member, deadlineNs - TIMEOUT_NS)) {
+            if (monitor.memberFeeds.requireCurrentFeeds(member, deadlineNs - TIMEOUT_NS)) {
                 areFeedsCurrent = true;
                 requiredVersion = marks.getVersion();
-                status = advancePhase(shard, marks, corrector, monitor, deficits, member);
+                status = advancePhase(shard, marks, members, corrector, monitor, deficits, member);
             }
         }
         Reason outcome = switch (status) {
             case COVERED -> Reason.NONE;
-            case UNCOVERED -> member.getMarginCall() > 0 ? Reason.MARGIN_CALL : Reason.INSUFFICIENT_FUNDS;
+            case UNCOVERED -> members.computeMarginCall(member) > 0 ? Reason.MARGIN_CALL : Reason.INSUFFICIENT_FUNDS;
             case WAITING -> shard.getNowNs() >= deadlineNs ? Reason.CREDIT_UNAVAILABLE : null;
         };
         if (outcome != null) {
@@ -123,6 +125,7 @@ final class Withdrawal {
     private HoldStatus advancePhase(
             Shard shard,
             Marks marks,
+            Members members,
             RevaluationScheduler corrector,
             FundsMonitor monitor,
             NegativeBalances deficits,
@@ -132,7 +135,7 @@ final class Withdrawal {
         }
         long withdrawableEquity = deficits.computeWithdrawableEquity(member);
         long undecidedGains = deficits.getUndecidedGains(member);
-        long missingAmount = request.amount() - (withdrawableEquity - member.getRequirement());
+        long missingAmount = request.amount() - (withdrawableEquity - members.computeRequirement(member));
         if (missingAmount > 0) {
             return missingAmount > undecidedGains ? HoldStatus.UNCOVERED : HoldStatus.WAITING;
         }
@@ -147,8 +150,9 @@ final class Withdrawal {
             shard.lender.startRecall(pool);
         }
         // Without a limit on the hold and a stale feed, the pool's hold is exactly this withdrawal's.
-        HoldStatus status =
-                holdLimit != NO_LIMIT || monitor.hasStaleFeed(member) ? HoldStatus.WAITING : pool.getHoldStatus();
+        HoldStatus status = holdLimit != NO_LIMIT || monitor.memberFeeds.hasStaleFeed(member)
+                ? HoldStatus.WAITING
+                : pool.getHoldStatus();
         if (status != HoldStatus.COVERED) {
             return undecidedGains > 0 ? HoldStatus.WAITING : status;
         }
@@ -157,12 +161,12 @@ final class Withdrawal {
             coveredTimeNs = shard.getNowNs();
         }
         if (phase == Phase.PROBING) {
-            if (!monitor.requireCurrentFeeds(member, coveredTimeNs)) {
+            if (!monitor.memberFeeds.requireCurrentFeeds(member, coveredTimeNs)) {
                 return HoldStatus.WAITING;
             }
             phase = Phase.CONFIRMING;
             requiredVersion = marks.getVersion();
-            return advancePhase(shard, marks, corrector, monitor, deficits, member);
+            return advancePhase(shard, marks, members, corrector, monitor, deficits, member);
         }
         return HoldStatus.COVERED;
     }
