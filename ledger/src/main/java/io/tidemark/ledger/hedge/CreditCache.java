@@ -70,8 +70,7 @@ public final class CreditCache {
     }
 
     public long computeCredit(int account, LotMargins margins) {
-        int[] formula = getFormula(account);
-        if (formula[CreditFormula.HEDGE_VERSION] != margins.hedgeVersion) {
+        if (getFormula(account)[CreditFormula.HEDGE_VERSION] != margins.hedgeVersion) {
             if (positions.getEntryCount(account) == 0) {
                 return 0;
             }
@@ -79,9 +78,16 @@ public final class CreditCache {
             if (largeAccount != null) {
                 return largeAccount.computeCredit(margins);
             }
-            formula = compileFormula(account, margins);
+            compileFormula(account, margins);
         }
-        return CreditFormula.isEvaluable(formula, margins)
+        return peekCredit(account, margins);
+    }
+
+    /** Like {@link #computeCredit}, for margins that are used once. It replaces nothing in the cache. */
+    public long peekCredit(int account, LotMargins margins) {
+        int[] formula = getFormula(account);
+        return formula[CreditFormula.HEDGE_VERSION] == margins.hedgeVersion
+                        && CreditFormula.isEvaluable(formula, margins)
                 ? CreditFormula.computeCredit(formula, margins, scanCents)
                 : margins.calculator.computeOffsetMargin(positions, account);
     }
@@ -116,14 +122,12 @@ public final class CreditCache {
                 && terms.calendarCharges.length + terms.spreads.length <= MAX_SLOTS_PER_POSITION * positionCount;
     }
 
-    private int[] compileFormula(int account, LotMargins margins) {
+    private void compileFormula(int account, LotMargins margins) {
         if (compiler == null || !compiler.hasTermsOf(margins)) {
             compiler = new FormulaCompiler(margins);
             scanCents = new long[Math.max(scanCents.length, margins.terms.calendarCharges.length)];
         }
-        int[] formula = compiler.compileFormula(positions, account, getFormula(account));
-        setFormula(account, formula);
-        return formula;
+        setFormula(account, compiler.compileFormula(positions, account, getFormula(account)));
     }
 
     private void setFormula(int account, int[] formula) {

@@ -130,7 +130,8 @@ public final class HedgeCredits {
     /** Adds {@code sign} times the account's margin at any {@code valuation} to {@code sum}. */
     public void addMargin(Valuation valuation, int account, int sign, WideSum sum) {
         valuation.addGrossMargin(reportedPositions, account, sign, sum);
-        sum.addProduct(-sign, hasExpiredLots(account) ? 0 : valuation.computeHedgeCredit(confirmedPositions, account));
+        sum.addProduct(
+                -sign, hasExpiredLots(account) ? 0 : confirmedCredits.peekCredit(account, valuation.getLotMargins()));
     }
 
     long computeRequirement(LedgerMember member) {

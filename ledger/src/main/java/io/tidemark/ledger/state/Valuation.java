@@ -86,10 +86,6 @@ public final class Valuation {
         return lotMargins;
     }
 
-    long computeHedgeCredit(PositionStore positions, int account) {
-        return calculator.computeOffsetMargin(positions, account);
-    }
-
     /** Writes the version, and the contents unless {@code writtenVersions} shows that the snapshot has them. */
     public void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
         output.writeLong(version);

@@ -40,9 +40,11 @@ class CreditCacheTest {
                 int account = trial.changeState();
                 for (LotMargins margins : trial.drawMargins()) {
                     long expected = margins.calculator.computeOffsetMargin(trial.positions, account);
+                    long peekedCredit = trial.cache.peekCredit(account, margins);
                     assertThat(trial.cache.computeCredit(account, margins))
                             .as("seed %d, step %d", seed, step)
-                            .isEqualTo(expected);
+                            .isEqualTo(expected)
+                            .isEqualTo(peekedCredit);
                     positiveCount += Long.signum(expected);
                 }
             }
