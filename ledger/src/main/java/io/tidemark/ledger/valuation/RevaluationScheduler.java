@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Schedules the revaluation of members. A pass queues every member, and each log entry then works off one slice of the
  * queue after it has applied its fills and requests. Work is counted in positions rather than in time, so that all
- * replicas stop at the same account. The measurements are in {@code journal/corrections.md}.
+ * replicas stop at the same account. The measurements are in {@code journal/corrections.md} and
+ * {@code journal/short-shard-entries.md}.
  */
 public final class RevaluationScheduler {
     /** About 0.03 ms of work. A periodic pass, which nothing waits for, starts with slices of this cost. */
@@ -39,9 +40,7 @@ public final class RevaluationScheduler {
     static final int MIN_SLICE_COST = 16_000;
     static final int MAX_SLICE_COST = 80_000;
 
-    /**
-     * Each slice costs a commit, so the slices of an urgent pass grow to a twentieth of the interval between entries.
-     */
+    /** Each slice costs a commit, so the slices of an urgent pass grow to a twentieth of the interval between entries. */
     private static final long ENTRY_INTERVAL_PER_COST_NS = 170;
 
     /** The interval between periodic passes grows with their cost, which holds them to under 1% of a core. */
