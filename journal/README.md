@@ -87,6 +87,7 @@ Each file has one design decision: the problem, the options tried with their fig
 - [The HTTP server](http-server.md)
 - [Serving the risk desk](risk-desk.md)
 - [Revoking a token on every node](token-revocation.md)
+- [Users within a member, in one store](users.md)
 - [Shortening the manual](manual.md)
 - [Contradictions in the manual of 0.3.0](manual-contradictions.md)
 

@@ -1,5 +1,7 @@
 # Revoking a token on every node
 
+[One store of users](users.md) has replaced this design.
+
 Before: a node that started with an outdated `node-credentials.toml` gave 200 to a revoked operator token. Now all 9 replicas of
 `TokenRevocationTest` give 401, although all have the outdated file and three have empty disks. The cost is 67 bytes for each token in
 each snapshot, and nothing on the order path.

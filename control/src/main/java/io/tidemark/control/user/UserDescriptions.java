@@ -2,6 +2,8 @@ package io.tidemark.control.user;
 
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.MemberScoped;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Bounds;
 import java.util.List;
 import java.util.StringJoiner;
@@ -41,6 +43,21 @@ public final class UserDescriptions {
             return (killSwitch.engaged() ? "Engage the " : "Release the ") + describeKillSwitch(killSwitch);
         }
         return null;
+    }
+
+    /** Returns the member whose users or kill switches the valid {@code command} changes, or null. A group can span members. */
+    public static @Nullable String findMember(Command command, ReferenceData referenceData) {
+        if (command instanceof Command.SetKillSwitch killSwitch) {
+            return switch (killSwitch.scope()) {
+                case MEMBER -> killSwitch.id();
+                case ACCOUNT ->
+                    referenceData
+                            .getMember(referenceData.getAccountMember(referenceData.requireAccount(killSwitch.id())))
+                            .name();
+                case GROUP -> null;
+            };
+        }
+        return command instanceof MemberScoped scoped ? scoped.member() : null;
     }
 
     /** Lists the settings that {@code command} overwrites, by which a delayed command is detected. */

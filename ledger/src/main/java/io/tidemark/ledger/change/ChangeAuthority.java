@@ -7,6 +7,7 @@ import io.tidemark.control.CommandPlanner;
 import io.tidemark.control.ParsedCommand;
 import io.tidemark.control.RecentDecisions;
 import io.tidemark.control.user.KillSwitchPlanner;
+import io.tidemark.control.user.UserDescriptions;
 import io.tidemark.ledger.lease.GrantedLeases;
 import io.tidemark.ledger.settlement.NegativeBalances;
 import io.tidemark.ledger.settlement.SettlementReview;
@@ -125,6 +126,8 @@ public final class ChangeAuthority {
                     new ProbedSettlement(changeCount, shard.getNowNs() + PROBE_TIMEOUT_NS, request.command());
         } else if (plan != null) {
             decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
+            changeLog.showToMember(
+                    request.key(), UserDescriptions.findMember(request.command(), shard.getReferenceData()));
             changeLog.addRemark(
                     request.key(), new KillSwitchPlanner(shard.settings).describeRemainingBlock(request.command()));
             startRollout(request.key(), plan);

@@ -55,6 +55,10 @@ public final class ChangeLog {
 
     private final Deque<String> otherKeys = new ArrayDeque<>();
     private final MemberCommandKeys memberKeys = new MemberCommandKeys();
+
+    /** The operators' commands that a member's history shows, by key. */
+    private final Map<String, String> shownMembersByKey = new LinkedHashMap<>();
+
     private final Deque<Long> transferTimes = new ArrayDeque<>();
     private final NavigableMap<Long, MarkRecord> marksByTime = new TreeMap<>();
     private final Deque<Long> markTimes = new ArrayDeque<>();
@@ -111,14 +115,24 @@ public final class ChangeLog {
         }
     }
 
+    /** Adds an operator's command to the history of {@code member}, unless that is null. */
+    void showToMember(String key, @Nullable String member) {
+        if (member != null && CommandKeys.findMember(key) == null) {
+            shownMembersByKey.put(key, member);
+        }
+    }
+
     private void removeCommand(String key) {
+        shownMembersByKey.remove(key);
         changesByTime.remove(Objects.requireNonNull(commandsByKey.remove(key)).timeUs());
     }
 
-    /** Like {@link #listChanges}, for the commands of the users of {@code member}. */
+    /** Like {@link #listChanges}, for the commands of the users of {@code member}, and those of {@link #showToMember}. */
     public List<Change> listMemberChanges(String member, long beforeTimeUs, int maxCount) {
-        return memberKeys
-                .streamKeys(member)
+        Stream<String> operatorKeys = shownMembersByKey.entrySet().stream()
+                .filter(entry -> entry.getValue().equals(member))
+                .map(Map.Entry::getKey);
+        return Stream.concat(memberKeys.streamKeys(member), operatorKeys)
                 .map(key -> Objects.requireNonNull(commandsByKey.get(key)).timeUs())
                 .filter(timeUs -> timeUs < beforeTimeUs)
                 .sorted(Comparator.reverseOrder())
@@ -199,6 +213,10 @@ public final class ChangeLog {
         });
         output.writeLong(lastTimeUs);
         Snapshots.writeEach(output, markKeys, output::writeUTF);
+        Snapshots.writeEach(output, shownMembersByKey.entrySet(), entry -> {
+            output.writeUTF(entry.getKey());
+            output.writeUTF(entry.getValue());
+        });
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -222,6 +240,7 @@ public final class ChangeLog {
                 () -> putMark(input.readLong(), new MarkRecord(input.readUTF(), input.readInt(), input.readLong())));
         lastTimeUs = input.readLong();
         Snapshots.readEach(input, () -> markKeys.addLast(input.readUTF()));
+        Snapshots.readEach(input, () -> shownMembersByKey.put(input.readUTF(), input.readUTF()));
         for (String key : commandsByKey.keySet()) {
             String member = CommandKeys.findMember(key);
             if (member == null) {

@@ -28,8 +28,10 @@ public final class CommandKeys {
         return separator < 0 ? null : loggedKey.substring(0, separator);
     }
 
+    /** Returns {@code loggedKey} as a member's user sees it. That is empty for an operator's key. */
     public static String removeMember(String loggedKey) {
-        return loggedKey.substring(loggedKey.indexOf(' ') + 1);
+        int separator = loggedKey.indexOf(' ');
+        return separator < 0 ? "" : loggedKey.substring(separator + 1);
     }
 
     static void checkLoggedKey(String loggedKey) {

@@ -66,7 +66,7 @@ public interface GroupView {
 
         List<Change> listChanges(LedgerRequest.ListChanges query);
 
-        /** Lists only the commands that the users of {@code member} have sent. */
+        /** Lists only the commands of the users of {@code member}, and the operators' changes of its users and kill switches. */
         List<Change> listMemberChanges(String member, LedgerRequest.ListChanges query);
 
         Page<LedgerFunds> listFunds(LedgerRequest.ListFunds query);

@@ -33,6 +33,9 @@ public final class RevocationFile {
     private final Executor executor;
     private final Set<String> hashes = ConcurrentHashMap.newKeySet();
 
+    /** What a failed write has left. Guarded by this instance. */
+    private final StringBuilder unwrittenText = new StringBuilder();
+
     /** Reads the file, or creates it so that a restore can always copy it. All later writes run on {@code executor}. */
     public RevocationFile(Path credentialsFile, Executor executor) throws IOException {
         file = credentialsFile.resolveSibling(FILE_NAME);
@@ -40,7 +43,7 @@ public final class RevocationFile {
         if (Files.exists(file)) {
             LINE.matcher(Files.readString(file, ISO_8859_1)).results().forEach(line -> hashes.add(line.group()));
         } else {
-            executor.execute(() -> appendText("", /* isRetry= */ false));
+            executor.execute(() -> appendText(""));
         }
     }
 
@@ -53,19 +56,30 @@ public final class RevocationFile {
         String lines = revokedHashes.stream().filter(hashes::add).collect(Collectors.joining("\n"));
         if (!lines.isEmpty()) {
             // The first newline ends a line that a crash has truncated.
-            executor.execute(() -> appendText("\n" + lines + "\n", /* isRetry= */ false));
+            executor.execute(() -> appendText("\n" + lines + "\n"));
         }
     }
 
-    private void appendText(String text, boolean isRetry) {
+    private synchronized void appendText(String text) {
+        boolean isRetryScheduled = !unwrittenText.isEmpty();
+        unwrittenText.append(text);
+        if (!isRetryScheduled) {
+            writeText(/* isRetry= */ false);
+        }
+    }
+
+    private synchronized void writeText(boolean isRetry) {
         try {
-            Files.writeString(file, text, ISO_8859_1, CREATE, APPEND, SYNC);
+            Files.writeString(file, unwrittenText, ISO_8859_1, CREATE, APPEND, SYNC);
+            unwrittenText.setLength(0);
         } catch (IOException error) {
             if (!isRetry) {
                 LOG.warn("cannot record revocations for a restore: {}", error.toString());
             }
-            CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, executor)
-                    .execute(() -> appendText(text, /* isRetry= */ true));
+            if (!unwrittenText.isEmpty()) {
+                CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS, executor)
+                        .execute(() -> writeText(/* isRetry= */ true));
+            }
         }
     }
 }

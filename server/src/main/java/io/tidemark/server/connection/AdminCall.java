@@ -158,7 +158,7 @@ record AdminCall(
         } else if (!remainingParts.isEmpty()) {
             submitRequest(request, remainingParts);
         } else if (request instanceof LedgerRequest.Submit) {
-            // The command may have removed its own sender.
+            // The command may have replaced its sender's token.
             readResult(request);
         } else if (checkIsStillPermitted(request)) {
             if (service.isArchiveQuery(request)) {

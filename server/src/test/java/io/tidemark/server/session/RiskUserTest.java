@@ -109,6 +109,9 @@ class RiskUserTest {
     @Test
     void eachMemberHasItsOwnKeysNamesAndHistory() {
         servers.executeCommand("admin", "same", new Command.SetHalt(null, false));
+        executeAs("admin", new Command.SetKillSwitch(Scope.ACCOUNT, "A1", true));
+        executeAs("admin", new Command.SetKillSwitch(Scope.ACCOUNT, "B1", true));
+        executeAs("admin", new Command.RemoveUser("ALPHA", "unknown"));
         servers.executeCommand(
                 "rita", "same", new Command.AddUser("ALPHA", "alice", AccessRole.VIEWER, null, Tokens.hashToken("a")));
         servers.executeCommand(
@@ -118,15 +121,18 @@ class RiskUserTest {
 
         assertThat(listChanges("rita"))
                 .extracting(Change::actor, Change::key, Change::description, Change::status)
-                .containsExactly(tuple(
-                        "ALPHA/rita",
-                        "same",
-                        "Add user ALPHA/alice as viewer of all accounts",
-                        Change.Status.COMPLETED));
+                .containsExactly(
+                        tuple(
+                                "ALPHA/rita",
+                                "same",
+                                "Add user ALPHA/alice as viewer of all accounts",
+                                Change.Status.COMPLETED),
+                        tuple("admin", "", "Engage the kill switch of account A1", Change.Status.COMPLETED),
+                        tuple("admin", "", "Add user ALPHA/rita as risk of all accounts", Change.Status.COMPLETED));
         assertThat(listChanges("monitor"))
                 .extracting(Change::actor, Change::key)
-                .startsWith(
-                        tuple("BETA/boris", "BETA same"), tuple("ALPHA/rita", "ALPHA same"), tuple("admin", "same"));
+                .startsWith(tuple("BETA/boris", "BETA same"), tuple("ALPHA/rita", "ALPHA same"))
+                .contains(tuple("admin", "same"));
         assertThat(servers.callGroup(LEDGER, "boris", new LedgerRequest.ListUsers("BETA", Page.Cursor.START))
                         .rows())
                 .containsExactly(

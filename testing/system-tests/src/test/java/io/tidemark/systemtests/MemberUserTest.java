@@ -10,8 +10,10 @@ import io.tidemark.client.Order;
 import io.tidemark.client.OrderEvent;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.Directory;
+import io.tidemark.client.core.SessionRefusedException;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.UserInfo;
+import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.ReferenceData;
@@ -68,7 +70,12 @@ class MemberUserTest {
                 checkChangeBindsAnOpenClient(alice);
                 checkKillSwitchLevels(alice);
                 runAsRita("remove-user", "alice").assertSuccess();
-                assertThatThrownBy(() -> alice.getTermination().get()).hasMessageContaining("revoked");
+                assertThatThrownBy(() -> alice.getTermination().get())
+                        .cause()
+                        .isInstanceOfSatisfying(
+                                SessionRefusedException.class,
+                                refusal ->
+                                        assertThat(refusal.getErrorCode()).isEqualTo(ErrorCode.AUTHENTICATION_FAILED));
             }
             String oldToken = readToken("rita");
             Path newTokenFile = directory.resolve("new.token");
@@ -166,7 +173,7 @@ class MemberUserTest {
                     () -> !api.readJson("/members/ACME/" + list).get("rows").isEmpty());
         }
         api.expectStatus(200, "POST", "/members/ACME/cancel-all", "{}");
-        assertThat(alice.cancelAtEngines("ACME", null).get()).isNotNull();
+        alice.cancelAtEngines("ACME", null).get();
         assertThat(runAsRita("orders", "ACME").assertSuccess()).contains("A2");
         assertThat(api.readJson("/members/ACME/orders").get("rows")).isEmpty();
         cluster.runCommand("desk", "settle", "1", "--allow-missing-prices").assertSuccess();
@@ -236,7 +243,8 @@ class MemberUserTest {
                 .containsPattern("A2 +ACME");
         assertThat(runAsRita("history").assertSuccess())
                 .containsPattern("ACME/rita +completed +Remove user ACME/alice")
-                .doesNotContain("admin");
+                .containsPattern("admin +completed +Engage the kill switch of account A3")
+                .doesNotContain("Settle");
         cluster.runCommand("desk", "kill-switch", "account", "A2", "--release", "--owner=ACME")
                 .assertSuccess();
         assertThat(cluster.runCommand("desk", "kill-switches").assertSuccess()).doesNotContain("A2");

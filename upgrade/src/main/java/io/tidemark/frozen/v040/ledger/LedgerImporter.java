@@ -34,6 +34,7 @@ public final class LedgerImporter {
         closeSections.writeCredits(output);
         getField(ledger, "deferrals", DenialDeferrals.class).writeSnapshot(output);
         getField(ledger, "changeLog", ChangeLog.class).writeSnapshot(output);
+        output.writeInt(/* shownMembersByKey */ 0);
         TransfersSection.writeSnapshot(getField(ledger, "transfers", Transfers.class), output);
         getField(ledger, "settlement", Settlement.class).writeSnapshot(output);
         getField(ledger, "receiver", ChangeReceiver.class).writeSnapshot(output);
