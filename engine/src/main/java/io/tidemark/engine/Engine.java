@@ -402,8 +402,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     @Override
     public void endEntry() {
-        if (hasStepWork() && pacer.tryBeginStep()) {
-            runStep();
+        if (hasStepWork() && pacer.tryBeginBatch()) {
+            runBatch();
         }
         do {
             holder.endEntry();
@@ -413,7 +413,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
 
     @Override
     public long getNextDeadlineNs() {
-        long stepNs = Math.min(hasStepWork() ? pacer.getNextStepNs() : NO_DEADLINE, corrections.getNextDeadlineNs());
+        long stepNs = Math.min(hasStepWork() ? pacer.getNextBatchNs() : NO_DEADLINE, corrections.getNextDeadlineNs());
         return Math.min(stepNs, Math.min(holder.getNextDeadlineNs(), marks.getNextDeadlineNs()));
     }
 
@@ -679,16 +679,16 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     }
 
     /** Cancels and sweeps have a budget each, so that neither starves the other. */
-    private void runStep() {
-        cancels.runStep();
-        limitCancels.runStep();
+    private void runBatch() {
+        cancels.runBatch();
+        limitCancels.runBatch();
         if (matcher.hasHeldOrders()) {
             pacer.refillBudget();
             matcher.resumeHeldOrders();
             layout.listGroups(Role.LEDGER).forEach(pacer::addReceiver);
         }
         if (hasStepWork()) {
-            pacer.endPartialStep();
+            pacer.endPartialBatch();
         }
     }
 

@@ -30,8 +30,8 @@ import io.tidemark.replication.channel.Outbox;
 /** The gateway's tables, its credit and its channels, on which all other components build. */
 final class CoreComponents {
     // A slice takes 150 bytes. A gateway at full size uses a third of the base count in 25 s of peak traffic.
-    private static final int BASE_RESERVED_SLICE_COUNT = 1 << 15;
-    private static final int RESERVED_SLICES_PER_ACCOUNT = 3;
+    private static final int BASE_PREALLOCATED_SLICE_COUNT = 1 << 15;
+    private static final int PREALLOCATED_SLICES_PER_ACCOUNT = 3;
 
     final GroupLayout layout;
     final LogClock clock;
@@ -71,9 +71,9 @@ final class CoreComponents {
         leases = new HeldLeases(layout, outbox, writer);
         accounts = new AccountStates(index, layout, settings, holder);
         int expectedSliceCount = Math.max(
-                BASE_RESERVED_SLICE_COUNT,
-                RESERVED_SLICES_PER_ACCOUNT * accounts.getAccounts().size());
-        holder.reserveSlices((int) Math.min(accounts.countResources(), expectedSliceCount));
+                BASE_PREALLOCATED_SLICE_COUNT,
+                PREALLOCATED_SLICES_PER_ACCOUNT * accounts.getAccounts().size());
+        holder.preallocateSlices((int) Math.min(accounts.countResources(), expectedSliceCount));
         contracts = new Contracts(settings, layout);
         exposures = new EngineExposures(layout, accounts, contracts, writer);
         positions = new Positions(exchange, accounts);

@@ -136,7 +136,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return state == null
                 ? 0
                 : state.accounts.stream()
-                        .mapToLong(account -> account.closeReserve)
+                        .mapToLong(account -> account.reserve.frozenCents)
                         .sum();
     }
 
@@ -148,11 +148,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
 
     /** Returns the close reserve of {@code account} with its withheld credit, in cents. */
     public long getCloseReserve(int account) {
-        return core.accounts.getAccount(account).getReserve();
+        return core.accounts.getAccount(account).reserve.getTotalCents();
     }
 
     public boolean hasUnconfirmedFills(int account) {
-        return core.accounts.getAccount(account).hasUnconfirmedLots;
+        return core.accounts.getAccount(account).reserve.hasUnconfirmedLots;
     }
 
     /** Returns the lot margins by which close reserves are computed, for reads only. */
@@ -311,7 +311,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancels.scan.endEntry();
         cancels.confirmations.sendProbes();
         closes.reserves.resizeScheduledReserves();
-        closes.reviews.runPassStep();
+        closes.reviews.runPassBatch();
         if (path.lifecycle.pollDecidedConversion()) {
             path.parkedRequests.retryLeaseWaits();
         }

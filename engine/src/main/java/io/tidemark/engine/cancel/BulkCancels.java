@@ -89,9 +89,9 @@ public final class BulkCancels {
         return selected.scan.isActive();
     }
 
-    public void runStep() {
+    public void runBatch() {
         int lastSlot = orders.getLastSlot();
-        selected.scan.runStep(
+        selected.scan.runBatch(
                 pacer,
                 lastSlot,
                 (pass, slot) -> {

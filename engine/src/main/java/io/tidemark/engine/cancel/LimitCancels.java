@@ -131,9 +131,9 @@ public final class LimitCancels {
         return scan.isActive() || !summedCaps.isEmpty();
     }
 
-    public void runStep() {
+    public void runBatch() {
         if (summedCaps.isEmpty()) {
-            scan.runStep(
+            scan.runBatch(
                     pacer,
                     orders.getLastSlot(),
                     this::visitSlot,

@@ -106,7 +106,7 @@ public final class Matcher {
         this.deskOrders = deskOrders;
         this.selected = selected;
         this.pacer = pacer;
-        guaranteedMakerCount = Math.min(MAX_GUARANTEED_MAKER_COUNT, pacer.getStepSize());
+        guaranteedMakerCount = Math.min(MAX_GUARANTEED_MAKER_COUNT, pacer.getBatchSize());
     }
 
     ReferenceData getReferenceData() {

@@ -12,34 +12,34 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntPredicate;
 
 /**
- * Divides a large operation into steps, at most one in each log entry. A probe follows the messages of each step, and a step
- * waits for the receivers to acknowledge the last but one. So a channel never queues more than two steps ahead of other messages.
+ * Divides a large operation into batches, at most one in each log entry. A probe follows the messages of each batch, and a batch
+ * waits for the receivers to acknowledge the last but one. So a channel never queues more than two batches ahead of other messages.
  */
 public final class BatchScheduler {
     /** Reading this many slots costs as much of the budget as ending one order. */
     public static final int SLOTS_PER_ORDER = 16;
 
-    /** Leaves the thread to other replicas between steps. */
+    /** Leaves the thread to other replicas between batches. */
     public static final long MIN_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** A receiver that has stopped slows the steps down to this interval, until it counts as unresponsive. */
+    /** A receiver that has stopped slows the batches down to this interval, until it counts as unresponsive. */
     public static final long ACK_TIMEOUT_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private static final int MAX_UNACKNOWLEDGED_COUNT = 2;
 
-    private final int stepSize;
+    private final int batchSize;
     private final MessageWriter writer;
     private final IntPredicate isResponsive;
     private final long[] unacknowledgedCounts;
     private final boolean[] isReceiver;
-    private long lastStepNs = -ACK_TIMEOUT_NS;
+    private long lastBatchNs = -ACK_TIMEOUT_NS;
     private long nowNs;
 
     /** In slots. */
     private long budget;
 
-    public BatchScheduler(int stepSize, int groupCount, MessageWriter writer, IntPredicate isResponsive) {
-        this.stepSize = stepSize;
+    public BatchScheduler(int batchSize, int groupCount, MessageWriter writer, IntPredicate isResponsive) {
+        this.batchSize = batchSize;
         this.writer = writer;
         this.isResponsive = isResponsive;
         unacknowledgedCounts = new long[groupCount];
@@ -50,8 +50,8 @@ public final class BatchScheduler {
         writer.send(sourceGroup, writer.begin(new StepAckEncoder()));
     }
 
-    public int getStepSize() {
-        return stepSize;
+    public int getBatchSize() {
+        return batchSize;
     }
 
     /** The entry's input has a budget of its own, so that a small operation waits for no large one. */
@@ -61,7 +61,7 @@ public final class BatchScheduler {
     }
 
     public void refillBudget() {
-        budget = (long) stepSize * SLOTS_PER_ORDER;
+        budget = (long) batchSize * SLOTS_PER_ORDER;
     }
 
     public boolean hasBudget() {
@@ -90,9 +90,9 @@ public final class BatchScheduler {
         isReceiver[group] = true;
     }
 
-    /** Returns whether a step is due, and if so refills the budget. */
-    public boolean tryBeginStep() {
-        if (nowNs < getNextStepNs()) {
+    /** Returns whether a batch is due, and if so refills the budget. */
+    public boolean tryBeginBatch() {
+        if (nowNs < getNextBatchNs()) {
             return false;
         }
         Arrays.fill(isReceiver, false);
@@ -100,9 +100,9 @@ public final class BatchScheduler {
         return true;
     }
 
-    /** Ends a step that leaves work for another. */
-    public void endPartialStep() {
-        lastStepNs = nowNs;
+    /** Ends a batch that leaves work for another. */
+    public void endPartialBatch() {
+        lastBatchNs = nowNs;
         for (int group = 0; group < isReceiver.length; group++) {
             if (isReceiver[group] && isResponsive.test(group)) {
                 unacknowledgedCounts[group]++;
@@ -115,22 +115,22 @@ public final class BatchScheduler {
         unacknowledgedCounts[sourceGroup]--;
     }
 
-    public long getNextStepNs() {
+    public long getNextBatchNs() {
         for (int group = 0; group < unacknowledgedCounts.length; group++) {
             if (unacknowledgedCounts[group] >= MAX_UNACKNOWLEDGED_COUNT && isResponsive.test(group)) {
-                return lastStepNs + ACK_TIMEOUT_NS;
+                return lastBatchNs + ACK_TIMEOUT_NS;
             }
         }
-        return lastStepNs + MIN_INTERVAL_NS;
+        return lastBatchNs + MIN_INTERVAL_NS;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
-        output.writeLong(lastStepNs);
+        output.writeLong(lastBatchNs);
         Snapshots.writeLongs(output, unacknowledgedCounts);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
-        lastStepNs = input.readLong();
+        lastBatchNs = input.readLong();
         Snapshots.readLongs(input, unacknowledgedCounts);
     }
 }

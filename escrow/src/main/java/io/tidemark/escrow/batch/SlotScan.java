@@ -11,7 +11,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 
 /**
- * Visits the slots of a pool in the steps of a {@link BatchScheduler}. All work that is requested during one pass shares the next,
+ * Visits the slots of a pool in the batches of a {@link BatchScheduler}. All work that is requested during one pass shares the next,
  * so there are at most two, however many requests arrive.
  *
  * @param <P> the work of one pass
@@ -51,7 +51,7 @@ public final class SlotScan<P extends SlotScan.Pass> {
     }
 
     /** Visits slots up to and including {@code lastSlot} while {@code pacer} has a budget. */
-    public void runStep(BatchScheduler pacer, int lastSlot, ObjIntConsumer<P> slotVisitor, Consumer<P> onPassEnd) {
+    public void runBatch(BatchScheduler pacer, int lastSlot, ObjIntConsumer<P> slotVisitor, Consumer<P> onPassEnd) {
         while (isActive() && pacer.hasBudget()) {
             P pass = passes.get(0);
             while (nextSlot <= lastSlot && pacer.hasBudget()) {

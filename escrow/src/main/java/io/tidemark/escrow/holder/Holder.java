@@ -70,8 +70,8 @@ public final class Holder {
     }
 
     /** Allocates {@code count} slices in advance, so that the first use of that many resources allocates nothing. */
-    public void reserveSlices(int count) {
-        slices.reserveSlices(count);
+    public void preallocateSlices(int count) {
+        slices.preallocateSlices(count);
     }
 
     /** Sets the function that gets the id of a claim that is about to time out. If it returns a later time, the claim waits until then. */

@@ -20,7 +20,7 @@ final class SliceTable {
     private final ArrayList<Slice> slices = new ArrayList<>();
     private final Queue<Slice> unusedSlices = new ArrayDeque<>();
 
-    void reserveSlices(int count) {
+    void preallocateSlices(int count) {
         Invariant.check(slices.isEmpty(), "slices are reserved before their first use");
         slicesByResource = new Long2ObjectHashMap<>(2 * count, Hashing.DEFAULT_LOAD_FACTOR);
         slices.ensureCapacity(count);

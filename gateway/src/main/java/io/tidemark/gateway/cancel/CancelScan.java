@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** Visits all orders in steps, and cancels those that the gateway can neither cancel at once nor leave to the engines. */
+/** Visits all orders in batches, and cancels those that the gateway can neither cancel at once nor leave to the engines. */
 public final class CancelScan {
     private static final class Pass implements SlotScan.Pass {
         final SelectionTable selections = new SelectionTable();
@@ -81,7 +81,7 @@ public final class CancelScan {
     private final CloseCancels closeCancels;
     private final ExemptCloses exemptCloses;
 
-    private final BatchScheduler pacer;
+    private final BatchScheduler batches;
     private final SlotScan<Pass> scan = new SlotScan<>(Pass::new);
 
     public CancelScan(
@@ -94,7 +94,7 @@ public final class CancelScan {
             Shortfalls shortfalls,
             CloseCancels closeCancels,
             ExemptCloses exemptCloses,
-            BatchScheduler pacer) {
+            BatchScheduler batches) {
 
         this.exemptCloses = exemptCloses;
         this.closeCancels = closeCancels;
@@ -105,7 +105,7 @@ public final class CancelScan {
         this.engines = engines;
         this.confirmations = confirmations;
         this.shortfalls = shortfalls;
-        this.pacer = pacer;
+        this.batches = batches;
     }
 
     /** Cancels the orders of {@code selection} that exist now. */
@@ -138,31 +138,31 @@ public final class CancelScan {
         if (!scan.isActive() && shortfalls.needsPass()) {
             advanceShortfalls();
         }
-        if (isActive() && pacer.tryBeginStep()) {
+        if (isActive() && batches.tryBeginBatch()) {
             if (closeCancels.isActive()) {
-                closeCancels.runStep();
+                closeCancels.runBatch();
             }
             if (scan.isActive()) {
-                scan.runStep(pacer, orders.getUsedSlotCount(), this::visitSlot, this::endPass);
+                scan.runBatch(batches, orders.getUsedSlotCount(), this::visitSlot, this::endPass);
             }
             if (isActive()) {
-                pacer.endPartialStep();
+                batches.endPartialBatch();
             }
         }
     }
 
     public long getNextDeadlineNs() {
-        return isActive() ? pacer.getNextStepNs() : StateMachine.NO_DEADLINE;
+        return isActive() ? batches.getNextBatchNs() : StateMachine.NO_DEADLINE;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
-        pacer.writeSnapshot(output);
+        batches.writeSnapshot(output);
         scan.writeSnapshot(output);
         shortfalls.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
-        pacer.readSnapshot(input);
+        batches.readSnapshot(input);
         scan.readSnapshot(input);
         shortfalls.readSnapshot(input);
     }
@@ -199,12 +199,12 @@ public final class CancelScan {
         }
         Reason reason = findReason(pass, order);
         if (reason != Reason.NONE) {
-            pacer.spendOrder(contracts.getEngineGroup(order.contract));
+            batches.spendOrder(contracts.getEngineGroup(order.contract));
             lifecycle.requestRemoval(order, reason);
         } else if (!pass.enablingClients.isEmpty()
                 && pass.enablingClients.contains(order.clientId)
                 && engines.cancelsOnDisconnect(order)) {
-            pacer.spendOrder(contracts.getEngineGroup(order.contract));
+            batches.spendOrder(contracts.getEngineGroup(order.contract));
             engines.sendCancelOnDisconnect(order);
         }
     }

@@ -45,7 +45,7 @@ public final class MassCancels {
     private final EngineChannels engines;
     private final CancelScan scan;
     private final MassCancelConfirmations confirmations;
-    private final BatchScheduler pacer;
+    private final BatchScheduler batches;
 
     public MassCancels(
             LogClock clock,
@@ -58,7 +58,7 @@ public final class MassCancels {
             EngineChannels engines,
             CancelScan scan,
             MassCancelConfirmations confirmations,
-            BatchScheduler pacer) {
+            BatchScheduler batches) {
         this.clock = clock;
         this.settings = settings;
         this.accounts = accounts;
@@ -69,7 +69,7 @@ public final class MassCancels {
         this.engines = engines;
         this.scan = scan;
         this.confirmations = confirmations;
-        this.pacer = pacer;
+        this.batches = batches;
     }
 
     /**
@@ -136,7 +136,7 @@ public final class MassCancels {
         int orderCount =
                 candidates.stream().mapToInt(account -> account.orderCount).sum();
         if (tryCancelAtOnce(selection, candidates, orderCount, reason) == null) {
-            cancelInSteps(selection, reason, /* canSend= */ true);
+            cancelInBatches(selection, reason, /* canSend= */ true);
         }
         rejectParkedRequests(selection, /* userAccounts= */ null, reason);
     }
@@ -147,7 +147,7 @@ public final class MassCancels {
         BitSet engineGroups = tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED);
         return engineGroups != null
                 ? engineGroups
-                : cancelInSteps(selection, Reason.CANCEL_REQUESTED, /* canSend= */ tryCharge(member));
+                : cancelInBatches(selection, Reason.CANCEL_REQUESTED, /* canSend= */ tryCharge(member));
     }
 
     /** Like {@link #cancelSelection}, for the part of the member's {@code selection} that is in {@code userAccounts}. */
@@ -184,7 +184,7 @@ public final class MassCancels {
         var engineGroups = new BitSet();
         if (orderCount == 0) {
             return engineGroups;
-        } else if (!pacer.trySpend(orderCount, candidates.size())) {
+        } else if (!batches.trySpend(orderCount, candidates.size())) {
             return null;
         }
         for (Order order : orders.listOrders(candidates)) {
@@ -197,7 +197,7 @@ public final class MassCancels {
     }
 
     /** Returns the groups of the engines that have received the selection, or null if the {@link CancelScan} takes it. */
-    private @Nullable BitSet cancelInSteps(OrderSelection selection, Reason reason, boolean canSend) {
+    private @Nullable BitSet cancelInBatches(OrderSelection selection, Reason reason, boolean canSend) {
         BitSet engineGroups = canSend ? engines.sendSelection(selection, reason) : null;
         if (engineGroups == null) {
             scan.addSelection(selection, reason);

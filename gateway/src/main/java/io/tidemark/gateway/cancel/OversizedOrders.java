@@ -47,7 +47,7 @@ public final class OversizedOrders {
     private final Contracts contracts;
     private final EngineChannels engines;
     private final RelayedCancels relayedCancels;
-    private final BatchScheduler pacer;
+    private final BatchScheduler batches;
     private final MessageWriter writer;
     private final OrderPasses passes;
     private final List<Change> changes = new ArrayList<>();
@@ -60,14 +60,14 @@ public final class OversizedOrders {
             OrderTable orders,
             EngineChannels engines,
             RelayedCancels relayedCancels,
-            BatchScheduler pacer,
+            BatchScheduler batches,
             MessageWriter writer) {
         this.contracts = contracts;
         this.engines = engines;
         this.relayedCancels = relayedCancels;
-        this.pacer = pacer;
+        this.batches = batches;
         this.writer = writer;
-        passes = new OrderPasses(orders, pacer, PASS_INTERVAL_NS, this::visitOrder);
+        passes = new OrderPasses(orders, batches, PASS_INTERVAL_NS, this::visitOrder);
     }
 
     /** A new maximum is a change of its own, except for a new product, which has no orders. */
@@ -91,7 +91,7 @@ public final class OversizedOrders {
         if (!changes.isEmpty() && passes.tryStartPass(nowNs)) {
             changes.forEach(change -> change.isPassClean = true);
         }
-        if (passes.runStep(nowNs)) {
+        if (passes.runBatch(nowNs)) {
             changes.stream()
                     .filter(change -> change.isPassClean)
                     .forEach(change -> ExchangeSettings.acknowledgeChange(change.sourceGroup, change.number, writer));
@@ -132,7 +132,7 @@ public final class OversizedOrders {
         for (Change change : changes) {
             if (change.product == contracts.getProduct(order.contract)) {
                 change.isPassClean = false;
-                pacer.spendOrder(contracts.getEngineGroup(order.contract));
+                batches.spendOrder(contracts.getEngineGroup(order.contract));
                 engines.requestRemoval(order, Reason.MAX_ORDER_SIZE);
             }
         }

@@ -35,7 +35,7 @@ public final class Shortfalls {
     private final OrderLifecycle lifecycle;
     private final CloseReserves reserves;
     private final ReserveClaims claims;
-    private final BatchScheduler pacer;
+    private final BatchScheduler batches;
 
     /** By member. */
     private final Map<Integer, ShortfallCancels> running = new TreeMap<>();
@@ -50,14 +50,14 @@ public final class Shortfalls {
             OrderLifecycle lifecycle,
             CloseReserves reserves,
             ReserveClaims claims,
-            BatchScheduler pacer) {
+            BatchScheduler batches) {
         this.claims = claims;
         this.reserves = reserves;
         this.accounts = accounts;
         this.contracts = contracts;
         this.orders = orders;
         this.lifecycle = lifecycle;
-        this.pacer = pacer;
+        this.batches = batches;
     }
 
     public void startEpoch() {
@@ -93,7 +93,7 @@ public final class Shortfalls {
         }
         reserves.releaseExcess(member);
         var shortfall = new ShortfallCancels(maxFrozen, epoch, orders.getNumberBound());
-        if (!pacer.trySpend(member.orderCount, member.accounts.size())) {
+        if (!batches.trySpend(member.orderCount, member.accounts.size())) {
             queued.put(memberIndex, shortfall);
             return;
         }
@@ -158,10 +158,11 @@ public final class Shortfalls {
      */
     private long sumKeptMissingCents(
             GatewayMember member, List<Order> candidates, long maxFrozen, int epoch, long[] missingCents) {
-        long excessCents =
-                member.accounts.stream().mapToLong(AccountState::getReserve).sum()
-                        - maxFrozen
-                        - Arrays.stream(missingCents).sum();
+        long excessCents = member.accounts.stream()
+                        .mapToLong(account -> account.reserve.getTotalCents())
+                        .sum()
+                - maxFrozen
+                - Arrays.stream(missingCents).sum();
         for (Order order : candidates) {
             if (order.epoch == epoch) {
                 excessCents += order.frozen - (order.isBeingCancelled() ? assumeFilled(order, missingCents) : 0);
@@ -187,16 +188,18 @@ public final class Shortfalls {
     private boolean endPass(ShortfallCancels shortfall) {
         List<AccountState> holders = shortfall.getClosingAccounts().stream()
                 .map(accounts::getAccount)
-                .filter(account -> account.getReserve() > 0)
+                .filter(account -> account.reserve.getTotalCents() > 0)
                 .toList();
-        long reserveCents = holders.stream().mapToLong(AccountState::getReserve).sum();
+        long reserveCents = holders.stream()
+                .mapToLong(account -> account.reserve.getTotalCents())
+                .sum();
         if (shortfall.endPass(reserveCents)) {
             return true;
         }
         for (AccountState account : holders) {
             if (reserveCents > shortfall.getMaxFrozen()) {
                 long excessCents = reserveCents - shortfall.getMaxFrozen();
-                reserveCents -= account.getReserve();
+                reserveCents -= account.reserve.getTotalCents();
                 claims.revokeReserve(account, excessCents);
             }
         }

@@ -45,8 +45,8 @@ public final class OrderFunding {
 
     /** Lets a new order pass without funds. In a hedge, the shard retains what a close releases beyond its loss. */
     void exemptOrder(AccountState account, Requirement requirement, long uncoveredLoss) {
-        requirement.isUnfunded = account.hasConfirmedLots;
-        requirement.setLotFreeze(account.hasConfirmedLots ? Math.min(0, uncoveredLoss) : 0);
+        requirement.isUnfunded = account.reserve.hasConfirmedLots;
+        requirement.setLotFreeze(account.reserve.hasConfirmedLots ? Math.min(0, uncoveredLoss) : 0);
     }
 
     /** A resting close that leaves a loss to its margin needs a shard that knows the epoch. */
@@ -58,8 +58,9 @@ public final class OrderFunding {
     Outcome fundOpeningLots(Request request, AccountState account, Requirement requirement, Reason denial) {
         Outcome outcome = fundUnlessDenied(request, account, requirement, denial);
         if (!outcome.isAcquired() && outcome.isDeniedFor(Reason.INSUFFICIENT_FUNDS)) {
-            boolean mayNeedLess =
-                    account.hasConfirmedLots && requirement.lots > 0 && requirement.cents < request.claim.deniedCents;
+            boolean mayNeedLess = account.reserve.hasConfirmedLots
+                    && requirement.lots > 0
+                    && requirement.cents < request.claim.deniedCents;
             return mayNeedLess ? fundRequirement(request, account, requirement, outcome.getReason()) : outcome;
         }
         return outcome;
@@ -88,7 +89,7 @@ public final class OrderFunding {
             Request request, AccountState account, Order close, Requirement requirement, Reason denial) {
         boolean retainsLess = close.lotMargin < 0 && requirement.lotMargin > close.lotMargin;
         if (isExempt(account) || (requirement.lots == 0 && !retainsLess)) {
-            requirement.isUnfunded = isExempt(account) && account.hasConfirmedLots;
+            requirement.isUnfunded = isExempt(account) && account.reserve.hasConfirmedLots;
             return acquireFunds(request, account, requirement, denial);
         }
         Outcome outcome = fundUnlessDenied(request, account, requirement, denial);
@@ -110,7 +111,7 @@ public final class OrderFunding {
     }
 
     private Outcome fundRequirement(Request request, AccountState account, Requirement requirement, Reason denial) {
-        if (account.hasConfirmedLots) {
+        if (account.reserve.hasConfirmedLots) {
             computeReserve(account, requirement, /* isDenied= */ denial != Reason.NONE);
         } else {
             requirement.clearReserve();
@@ -142,10 +143,10 @@ public final class OrderFunding {
 
     /** Bisects the account's bisected leg or that of this order, whichever needs less. */
     private long computeBisectedNeed(AccountState account, Requirement requirement) {
-        long need = account.bisectedOrderKey == ReserveNeeds.NO_LEG
+        long need = account.reserve.bisectedOrderKey == ReserveNeeds.NO_LEG
                 ? Long.MAX_VALUE
-                : reserves.computeNeed(account, requirement, account.bisectedOrderKey);
-        long ownNeed = need <= account.getUsableReserve()
+                : reserves.computeNeed(account, requirement, account.reserve.bisectedOrderKey);
+        long ownNeed = need <= account.reserve.getUsableCents()
                 ? need
                 : reserves.computeNeed(account, requirement, ReserveNeeds.FURTHER_LEG);
         requirement.isBisected = ownNeed < need;
@@ -155,7 +156,7 @@ public final class OrderFunding {
     /** Returns whether a close relies on funds that the member has committed earlier, and may no longer have. With a proof it takes constant time. */
     private boolean needsProof(AccountState account, Requirement close) {
         return !proofs.isProvenByLease(account)
-                && ((close.need > 0 && account.getReserve() > 0)
+                && ((close.need > 0 && account.reserve.getTotalCents() > 0)
                         || proofs.mayHaveHiddenHedge(account, close.isLongSide()))
                 && !proofs.isProven(account);
     }

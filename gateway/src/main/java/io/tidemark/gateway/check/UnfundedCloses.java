@@ -9,6 +9,7 @@ import io.tidemark.gateway.request.Outcome;
 import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.LogClock;
+import io.tidemark.gateway.state.ReserveState;
 import io.tidemark.protocol.wire.Reason;
 
 /** Lets a close whose reserve is denied pass without it, within the limits of {@link SpreadExits}. */
@@ -27,16 +28,17 @@ public final class UnfundedCloses {
 
     /** Returns the final outcome of a bisected close whose funding has ended with {@code outcome}. */
     Outcome checkClose(Request request, AccountState account, Requirement close, Outcome outcome) {
+        ReserveState reserve = account.reserve;
         if (!outcome.isDenied()
                 || !exits.canTakeStep(account)
-                || account.fencedOrderCount > 0
+                || reserve.fencedOrderCount > 0
                 || proofs.mayHaveHiddenHedge(account, close.isLongSide())) {
             return outcome;
         }
         credit.abandonClaim(request.claim, account);
-        long deficit = account.unfundedReserve - account.carriedDeficit;
+        long deficit = reserve.deficit - reserve.carriedDeficit;
         // A carried deficit is safe only for the earlier orders, so it counts toward this one.
-        long increase = Math.max(0, close.need - (proofs.isProven(account) ? account.getUsableReserve() : 0) - deficit);
+        long increase = Math.max(0, close.need - (proofs.isProven(account) ? reserve.getUsableCents() : 0) - deficit);
         return switch (exits.addStep(account, close.contract, close.isLongSide(), close.lots, deficit, increase)) {
             case ADDED -> {
                 close.addedReserve = 0;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels closes until an account's close reserve fits a cap. Opening orders are closes here. It visits them from the oldest, and keeps each that fits together with
- * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several steps.
+ * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several batches.
  *
  * <p>An engine whose marks are stale may only be restarting, and the deficit may end with its return. So the orders there come first and stay,
  * unless a shortfall or an operator's change needs their end. So do those of a fenced epoch, which the engines cancel.
@@ -61,7 +61,7 @@ public final class CloseCancels {
     private final Holder holder;
     private final ReserveNeeds needs;
     private final FundingProofs proofs;
-    private final BatchScheduler pacer;
+    private final BatchScheduler batches;
     private final EngineChannels engines;
     private final RelayedCancels relayedCancels;
 
@@ -74,7 +74,7 @@ public final class CloseCancels {
             Holder holder,
             ReserveNeeds needs,
             FundingProofs proofs,
-            BatchScheduler pacer,
+            BatchScheduler batches,
             EngineChannels engines,
             RelayedCancels relayedCancels) {
         this.relayedCancels = relayedCancels;
@@ -83,7 +83,7 @@ public final class CloseCancels {
         this.holder = holder;
         this.needs = needs;
         this.proofs = proofs;
-        this.pacer = pacer;
+        this.batches = batches;
         this.engines = engines;
     }
 
@@ -100,7 +100,7 @@ public final class CloseCancels {
         review.maxCents = maxCents;
         review.reason = reason;
         startReview(review);
-        if (review.keys.size() <= MAX_VISITS_PER_ENTRY && pacer.trySpend(review.keys.size(), account.orderCount)) {
+        if (review.keys.size() <= MAX_VISITS_PER_ENTRY && batches.trySpend(review.keys.size(), account.orderCount)) {
             review.keys.forEach(key -> visitClose(review, key));
         } else {
             reviews.add(review);
@@ -129,15 +129,15 @@ public final class CloseCancels {
         return !endingOrders.isEmpty() && endingOrders.stream().noneMatch(relayedCancels::canTrade);
     }
 
-    /** Uses half of a step, so that other large operations go on. */
-    public void runStep() {
+    /** Uses half of a batch, so that other large operations go on. */
+    public void runBatch() {
         Review review = reviews.remove();
-        for (int count = Math.min((pacer.getStepSize() + 1) / 2, MAX_VISITS_PER_ENTRY);
+        for (int count = Math.min((batches.getBatchSize() + 1) / 2, MAX_VISITS_PER_ENTRY);
                 count > 0 && !review.keys.isEmpty();
                 count--) {
             Order order = visitClose(review, review.keys.remove());
             if (order != null) {
-                pacer.spendOrder(contracts.getEngineGroup(order.contract));
+                batches.spendOrder(contracts.getEngineGroup(order.contract));
             }
         }
         if (review.keys.isEmpty() && review.isRepeatDue) {
@@ -214,7 +214,7 @@ public final class CloseCancels {
     }
 
     private boolean canCancel(Review review, Order order) {
-        return review.account.awaitingChangeCount > 0
+        return review.account.reserve.awaitingChangeCount > 0
                 || (order.epoch == holder.getEpoch()
                         && (review.reason == Reason.SHORTFALL || engines.isResponsive(order.contract)));
     }
@@ -232,7 +232,7 @@ public final class CloseCancels {
                 /* longSide= */ !order.isBuy,
                 order.isOpening ? 0 : sign * order.heldLots);
         review.keptOpeningLots.addLots(
-                order.account, order.contract, /* longSide= */ order.isBuy, sign * order.reservedOpeningLots);
+                order.account, order.contract, /* longSide= */ order.isBuy, sign * order.openingLots);
         needs.addRetention(order, sign, review.keptRetentions);
     }
 }

@@ -12,6 +12,7 @@ import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
+import io.tidemark.gateway.state.ReserveState;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
@@ -97,7 +98,8 @@ public final class CloseReserves {
      * {@code otherCents} of the slice besides.
      */
     public long computeLinearIncrease(AccountState account, Requirement further, long otherCents) {
-        if (!account.hasConfirmedLots) {
+        ReserveState reserve = account.reserve;
+        if (!reserve.hasConfirmedLots) {
             return 0;
         }
         margins.sampleMarksIfDue();
@@ -108,11 +110,11 @@ public final class CloseReserves {
         if (bound == 0 && further.isOpening) {
             return 0;
         }
-        if (account.isLarge ? isOutdated(account) : needs.isLarge(account)) {
+        if (reserve.isLarge ? isOutdated(account) : needs.isLarge(account)) {
             resizeReserve(account, Resize.ORDINARY);
         }
-        long increase = Math.max(0, ReserveNeeds.computeLinearNeed(account, bound) - account.getUsableReserve());
-        if (!account.isLarge || account.unfundedReserve > 0 || 2 * increase + otherCents > getIdleFunds(account)) {
+        long increase = Math.max(0, ReserveNeeds.computeLinearNeed(account, bound) - reserve.getUsableCents());
+        if (!reserve.isLarge || reserve.deficit > 0 || 2 * increase + otherCents > getIdleFunds(account)) {
             return NOT_LINEAR;
         }
         setLinear(account, true);
@@ -122,7 +124,7 @@ public final class CloseReserves {
     /** Returns the need with {@code further}. {@code bisectedKey} is as in {@link ReserveNeeds#computeNeed}, and subject to the member's budget. */
     public long computeNeed(AccountState account, Requirement further, long bisectedKey) {
         margins.sampleMarksIfDue();
-        if (account.isLinear || account.hasUnconfirmedLots) {
+        if (account.reserve.isLinear || account.reserve.hasUnconfirmedLots) {
             resizeReserve(account, Resize.TIGHT);
         }
         needs.loadPositions(account);
@@ -135,28 +137,30 @@ public final class CloseReserves {
      * because it may fill in their place.
      */
     public long toIncrease(AccountState account, long need, long otherCents) {
-        long increase = Math.max(0, need - account.getUsableReserve());
+        ReserveState reserve = account.reserve;
+        long increase = Math.max(0, need - reserve.getUsableCents());
         if (increase == 0 || increase + otherCents <= getIdleFunds(account)) {
             return increase;
         }
         if (isOutdated(account)) {
             resizeReserve(account, Resize.TIGHT);
         }
-        long allowedDeficit = allowsDeficit(account) ? account.unfundedReserve - account.carriedDeficit : 0;
-        return Math.max(0, need - account.getUsableReserve() - allowedDeficit);
+        long allowedDeficit = allowsDeficit(account) ? reserve.deficit - reserve.carriedDeficit : 0;
+        return Math.max(0, need - reserve.getUsableCents() - allowedDeficit);
     }
 
     /** Follows the failure of a claim. Returns whether the relaxed need lowers the deficit. */
     boolean tryRelaxReserve(AccountState account) {
-        long previousDeficit = account.unfundedReserve - account.carriedDeficit;
+        ReserveState reserve = account.reserve;
+        long previousDeficit = reserve.deficit - reserve.carriedDeficit;
         resizeReserve(account, Resize.RELAXED);
-        return account.unfundedReserve - account.carriedDeficit < previousDeficit;
+        return reserve.deficit - reserve.carriedDeficit < previousDeficit;
     }
 
     /** Has the shard withhold {@code cents} for the losses of the account's closes, and returns {@code spentReserve} of the reserve to it. */
     void setLossHold(AccountState account, long cents, long spentReserve) {
-        if (cents != account.lossHold) {
-            account.lossHold = cents;
+        if (cents != account.reserve.lossHold) {
+            account.reserve.lossHold = cents;
             changeReserve(account, -spentReserve, /* withheldCents= */ 0);
             confirmed.beginConfirmation(account, holder.getEpoch());
             confirmed.endConfirmation(account, /* withheldChange= */ 0, spentReserve, /* hasNewHold= */ true);
@@ -165,13 +169,14 @@ public final class CloseReserves {
 
     /** Follows the addition of {@code lots} to an order, for which the caller has taken {@code cents} from the slice. */
     public void onLotsOrdered(AccountState account, int contract, boolean isOpening, int lots, long cents) {
-        if (account.isLarge) {
-            account.orderedBound =
-                    capCents(account.orderedBound + margins.getLinearBounds().computeBound(contract, isOpening, lots));
+        ReserveState reserve = account.reserve;
+        if (reserve.isLarge) {
+            reserve.orderedBound =
+                    capCents(reserve.orderedBound + margins.getLinearBounds().computeBound(contract, isOpening, lots));
         }
         if (cents > 0) {
             changeReserve(account, cents, /* withheldCents= */ 0);
-            if (account.unfundedReserve > 0) {
+            if (reserve.deficit > 0) {
                 resizeReserve(account, Resize.TIGHT);
             }
         }
@@ -185,18 +190,20 @@ public final class CloseReserves {
 
     /** Follows the end of {@code lots} of an order without a fill, and returns the cents that this releases into the slice. */
     public long onLotsReleased(AccountState account, int contract, boolean isOpening, int lots) {
-        long bound = account.isLarge || account.hasReserve()
+        ReserveState reserve = account.reserve;
+        long bound = reserve.isLarge || reserve.isActive()
                 ? margins.getLinearBounds().computeBound(contract, isOpening, lots)
                 : 0;
         if (bound == 0) {
             return 0;
         }
-        if (!account.isLinear || isOutdated(account) || account.orderedBound > Money.MAX_CENTS) {
+        if (!reserve.isLinear || isOutdated(account) || reserve.orderedBound > Money.MAX_CENTS) {
             return resizeReserve(account, Resize.ORDINARY);
         }
-        account.orderedBound -= bound;
-        long excess = Math.max(0, account.getReserve() - ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0));
-        long releasedCents = Math.min(excess, account.closeReserve);
+        reserve.orderedBound -= bound;
+        long excess =
+                Math.max(0, reserve.getTotalCents() - ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0));
+        long releasedCents = Math.min(excess, reserve.frozenCents);
         changeReserve(account, -releasedCents, /* withheldCents= */ 0);
         holder.releaseCredit(account.member.getFundsSlice(), releasedCents, holder.getEpoch());
         if (excess > releasedCents) {
@@ -211,35 +218,37 @@ public final class CloseReserves {
      * @param retainedCents what the shard withholds of the margin that the fill releases
      */
     public void onFilled(AccountState account, Order order, OrderFilledDecoder fill, long retainedCents) {
-        if (account.isExitingSpread) {
+        ReserveState reserve = account.reserve;
+        if (reserve.isExitingSpread) {
             exits.onFilled(account, order, fill.quantity(), fill.price());
         }
         if (retainedCents > 0 && order.epoch == holder.getEpoch()) {
             changeReserve(account, /* frozenCents= */ 0, retainedCents);
             confirmed.announceRetention(account, order.contract, fill.tradeId(), retainedCents);
         }
-        if (account.hasConfirmedLots || account.holdsBothSides() || account.hasReserve()) {
-            account.hasUnconfirmedLots = true;
+        if (reserve.hasConfirmedLots || account.holdsBothSides() || reserve.isActive()) {
+            reserve.hasUnconfirmedLots = true;
             scheduleResize(account);
         }
     }
 
     /** Precedes the removal of {@code order}, which holds nothing.  */
     public void onOrderEnded(AccountState account, Order order) {
-        account.bisectedOrderKey = account.bisectedOrderKey == order.key ? 0 : account.bisectedOrderKey;
+        ReserveState reserve = account.reserve;
+        reserve.bisectedOrderKey = reserve.bisectedOrderKey == order.key ? 0 : reserve.bisectedOrderKey;
 
-        account.fencedOrderCount -= account.fencedOrderCount > 0 && order.epoch != holder.getEpoch() ? 1 : 0;
+        reserve.fencedOrderCount -= reserve.fencedOrderCount > 0 && order.epoch != holder.getEpoch() ? 1 : 0;
     }
 
     /** Confirms the account's positions at once. */
     void confirmPositions(AccountState account) {
-        account.hasUnconfirmedLots = true;
+        account.reserve.hasUnconfirmedLots = true;
         resizeReserve(account, Resize.ORDINARY);
     }
 
     /** Resizes the reserve after new marks or terms, so that {@link #awaitsFunding} shows any deficit. */
     void reviewReserve(AccountState account) {
-        resizeReserve(account, account.isRelaxed ? Resize.RELAXED : Resize.REVIEW);
+        resizeReserve(account, account.reserve.isRelaxed ? Resize.RELAXED : Resize.REVIEW);
     }
 
     /** Like {@link #reviewReserve}, and takes the credit that new spreads add to {@code previousCredit} for the reserve. */
@@ -255,7 +264,7 @@ public final class CloseReserves {
             }
         }
         for (int index = 0; member.linearReserve > 0 && index < member.accounts.size(); index++) {
-            if (member.accounts.get(index).isLinear) {
+            if (member.accounts.get(index).reserve.isLinear) {
                 resizeReserve(member.accounts.get(index), Resize.TIGHT);
             }
         }
@@ -265,7 +274,7 @@ public final class CloseReserves {
     public void releaseExcess(GatewayMember member) {
         margins.sampleMarks();
         for (AccountState account : member.accounts) {
-            if (account.getReserve() > 0 || account.hasUnconfirmedLots) {
+            if (account.reserve.getTotalCents() > 0 || account.reserve.hasUnconfirmedLots) {
                 resizeReserve(account, Resize.RELAXED);
             }
         }
@@ -273,11 +282,11 @@ public final class CloseReserves {
 
     /** Returns whether the account has orders that are neither funded nor allowed without funds. */
     boolean awaitsFunding(AccountState account) {
-        return account.isDeficitDue && !allowsDeficit(account);
+        return account.reserve.isDeficitDue && !allowsDeficit(account);
     }
 
     boolean isOutdated(AccountState account) {
-        return account.hasConfirmedLots && account.marginVersion != margins.getVersion();
+        return account.reserve.hasConfirmedLots && account.reserve.marginVersion != margins.getVersion();
     }
 
     /** Returns the earliest time for which a resize has requested a review since the previous call. */
@@ -295,25 +304,26 @@ public final class CloseReserves {
 
     /** Drops the account's reserve, which the shard reclaims with its epoch. */
     void dropReserve(AccountState account) {
-        changeReserve(account, -account.closeReserve, -account.withheldCredit);
+        ReserveState reserve = account.reserve;
+        changeReserve(account, -reserve.frozenCents, -reserve.withheldCredit);
         confirmed.clearLots(account);
-        account.hedgeCredit = 0;
-        account.isLarge = false;
-        account.linearSlack = 0;
-        account.orderedBound = 0;
-        account.isLinear = false;
-        account.unfundedReserve = 0;
-        account.isDeficitDue = false;
-        account.carriedDeficit = 0;
-        account.heldDeficit = 0;
-        account.isRelaxed = false;
-        account.bisectedOrderKey = ReserveNeeds.NO_LEG;
+        reserve.hedgeCredit = 0;
+        reserve.isLarge = false;
+        reserve.linearSlack = 0;
+        reserve.orderedBound = 0;
+        reserve.isLinear = false;
+        reserve.deficit = 0;
+        reserve.isDeficitDue = false;
+        reserve.carriedDeficit = 0;
+        reserve.heldDeficit = 0;
+        reserve.isRelaxed = false;
+        reserve.bisectedOrderKey = ReserveNeeds.NO_LEG;
     }
 
     /** Confirms the first positions after a fence or an upgrade. What the orders lack beyond their earlier deficit is a carried one. */
     void adoptReserve(AccountState account) {
-        account.hasUnconfirmedLots = true;
-        account.carriedDeficit = UNKNOWN_CARRIED_DEFICIT;
+        account.reserve.hasUnconfirmedLots = true;
+        account.reserve.carriedDeficit = UNKNOWN_CARRIED_DEFICIT;
         resizeReserve(account, Resize.REVIEW, /* previousCredit= */ Long.MAX_VALUE);
     }
 
@@ -322,10 +332,10 @@ public final class CloseReserves {
         int keptCount = 0;
         for (int index = 0; index < scheduledAccounts.size(); index++) {
             AccountState account = scheduledAccounts.get(index);
-            if (account.isLarge && clock.getNowNs() < scheduleDeadlineNs && getIdleFunds(account) > 0) {
+            if (account.reserve.isLarge && clock.getNowNs() < scheduleDeadlineNs && getIdleFunds(account) > 0) {
                 scheduledAccounts.set(keptCount++, account);
             } else {
-                account.isResizeScheduled = false;
+                account.reserve.isResizeScheduled = false;
                 resizeReserve(account, Resize.ORDINARY);
             }
         }
@@ -342,7 +352,7 @@ public final class CloseReserves {
     public void writeSnapshot(DataOutput output) throws IOException {
         confirmed.writeSnapshot(output);
         for (AccountState account : accounts.getAccounts()) {
-            account.writeReserve(output);
+            account.reserve.writeSnapshot(output);
         }
         for (GatewayMember member : accounts.getMembers()) {
             output.writeLong(member.bisectionChargeEndNs);
@@ -355,9 +365,9 @@ public final class CloseReserves {
     public void readSnapshot(DataInput input) throws IOException {
         confirmed.readSnapshot(input);
         for (AccountState account : accounts.getAccounts()) {
-            account.readReserve(input);
-            account.member.withheldCredit += account.withheldCredit;
-            account.member.linearReserve += account.isLinear ? account.getReserve() : 0;
+            account.reserve.readSnapshot(input);
+            account.member.withheldCredit += account.reserve.withheldCredit;
+            account.member.linearReserve += account.reserve.isLinear ? account.reserve.getTotalCents() : 0;
         }
         for (GatewayMember member : accounts.getMembers()) {
             member.bisectionChargeEndNs = input.readLong();
@@ -368,17 +378,18 @@ public final class CloseReserves {
     }
 
     private boolean canRemoveCredit(AccountState account, int contract) {
-        return margins.getCreditRanges().canRemoveCredit(account.hedgedProducts, contract);
+        return margins.getCreditRanges().canRemoveCredit(account.reserve.hedgedProducts, contract);
     }
 
     private boolean allowsDeficit(AccountState account) {
-        return exits.allowsDeficit(account, account.unfundedReserve - account.carriedDeficit);
+        return exits.allowsDeficit(account, account.reserve.deficit - account.reserve.carriedDeficit);
     }
 
     private long resizeReserve(AccountState account, Resize kind) {
         long previousCredit = Long.MAX_VALUE;
-        if (account.hasUnconfirmedLots) {
-            previousCredit = isOutdated(account) ? needs.loadPositions(account).getMaxCredit() : account.hedgeCredit;
+        if (account.reserve.hasUnconfirmedLots) {
+            previousCredit =
+                    isOutdated(account) ? needs.loadPositions(account).getMaxCredit() : account.reserve.hedgeCredit;
         }
         return resizeReserve(account, kind, previousCredit);
     }
@@ -389,14 +400,15 @@ public final class CloseReserves {
      * @param previousCredit the credit that the shard grants so far, or {@code Long.MAX_VALUE} if that is the current one
      */
     private long resizeReserve(AccountState account, Resize kind, long previousCredit) {
+        ReserveState reserve = account.reserve;
 
         boolean isDeficitDue =
-                isReview(kind) || account.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
+                isReview(kind) || reserve.isDeficitDue || isOutdated(account) || margins.getStaleCount() > 0;
         confirmed.beginConfirmation(account, holder.getEpoch());
         boolean isCreditChangeExact = true;
         long excessCreditChange = 0;
-        if (account.hasUnconfirmedLots) {
-            account.hasUnconfirmedLots = false;
+        if (reserve.hasUnconfirmedLots) {
+            reserve.hasUnconfirmedLots = false;
             boolean hadStaleLots = needs.hasStaleLots(account);
             long previousExcessCredit = needs.computeExcessCredit(account);
             isCreditChangeExact = !confirmed.confirmHeldLots(account, margins.getTerms())
@@ -406,18 +418,18 @@ public final class CloseReserves {
         needs.loadPositions(account);
         needs.updateLinearFigures(account);
         // The reserve that leaves the credit less the reserve unchanged at the latest marks.
-        long covered = account.getReserve()
-                + (previousCredit == Long.MAX_VALUE ? 0 : account.hedgeCredit - previousCredit - excessCreditChange);
+        long covered = reserve.getTotalCents()
+                + (previousCredit == Long.MAX_VALUE ? 0 : reserve.hedgeCredit - previousCredit - excessCreditChange);
 
         long need = ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0);
         long idleCents = getIdleFunds(account);
-        boolean isLinear = account.isLarge
+        boolean isLinear = reserve.isLarge
                 && (kind == Resize.ORDINARY || kind == Resize.REVIEW)
                 && idleCents > 0
-                && account.carriedDeficit == 0
-                && 2 * (need - Math.min(covered, account.getReserve())) <= idleCents;
+                && reserve.carriedDeficit == 0
+                && 2 * (need - Math.min(covered, reserve.getTotalCents())) <= idleCents;
         if (!isLinear) {
-            need = Math.min(account.isLarge ? need : Long.MAX_VALUE, computeLiveNeed(account, kind, covered));
+            need = Math.min(reserve.isLarge ? need : Long.MAX_VALUE, computeLiveNeed(account, kind, covered));
         } else if (need > covered && holder.tryTake(account.member.getFundsSlice(), need - covered)) {
             changeReserve(account, need - covered, /* withheldCents= */ 0);
             covered = need;
@@ -433,13 +445,13 @@ public final class CloseReserves {
             relaxedNeed = Math.min(need, needs.computeRelaxedNeed(account));
         }
         long releasedCents = applyNeed(account, kind, need, relaxedNeed, covered, isCreditChangeExact);
-        account.isDeficitDue = isDeficitDue && account.unfundedReserve > account.carriedDeficit;
-        if (account.isExitingSpread) {
-            exits.reviewExit(account, account.unfundedReserve - account.carriedDeficit);
+        reserve.isDeficitDue = isDeficitDue && reserve.deficit > reserve.carriedDeficit;
+        if (reserve.isExitingSpread) {
+            exits.reviewExit(account, reserve.deficit - reserve.carriedDeficit);
         }
         if (awaitsFunding(account)) {
             requestReview(isReview(kind) ? ReserveReviews.PASS_DELAY_NS : ReserveReviews.EARLY_PASS_DELAY_NS);
-        } else if (!isReview(kind) && (account.isRelaxed || account.lossHold > 0)) {
+        } else if (!isReview(kind) && (reserve.isRelaxed || reserve.lossHold > 0)) {
             requestReview(ReserveReviews.PASS_DELAY_NS);
         }
         return releasedCents;
@@ -447,15 +459,15 @@ public final class CloseReserves {
 
     /** Without a budget for the bisection, the earlier bound stays in force until the next review. */
     private long computeLiveNeed(AccountState account, Resize kind, long covered) {
-        long key = account.bisectedOrderKey;
+        long key = account.reserve.bisectedOrderKey;
         if (key == ReserveNeeds.NO_LEG || isReview(kind) || needs.tryChargeBisection(account, clock.getNowNs())) {
             return needs.computeNeed(account, /* further= */ null, key);
         }
-        account.marginVersion = margins.getVersion() - 1;
+        account.reserve.marginVersion = margins.getVersion() - 1;
         requestReview(ReserveReviews.PASS_DELAY_NS);
         return Math.min(
                 needs.computeNeed(account, /* further= */ null, ReserveNeeds.NO_LEG),
-                Math.max(0, covered + account.unfundedReserve));
+                Math.max(0, covered + account.reserve.deficit));
     }
 
     /**
@@ -467,35 +479,36 @@ public final class CloseReserves {
      */
     private long applyNeed(
             AccountState account, Resize kind, long need, long relaxedNeed, long covered, boolean isCoveredExact) {
-        long reserve = Math.max(0, Math.min(relaxedNeed, covered));
-        long excess = Math.max(0, account.closeReserve - (isCoveredExact ? reserve : 0));
+        ReserveState reserve = account.reserve;
+        long keptCents = Math.max(0, Math.min(relaxedNeed, covered));
+        long excess = Math.max(0, reserve.frozenCents - (isCoveredExact ? keptCents : 0));
         long releasedCents = isCoveredExact ? Math.min(excess, Math.max(0, covered - need)) : 0;
-        long withheldChange = reserve - (account.getReserve() - excess);
+        long withheldChange = keptCents - (reserve.getTotalCents() - excess);
         changeReserve(account, -excess, withheldChange);
-        long previousHold = account.getShardHold();
-        long previousCarriedDeficit = account.carriedDeficit;
-        long addedDeficit = Math.max(0, need - reserve - account.unfundedReserve);
-        account.carriedDeficit = previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT
+        long previousHold = reserve.getShardHold();
+        long previousCarriedDeficit = reserve.carriedDeficit;
+        long addedDeficit = Math.max(0, need - keptCents - reserve.deficit);
+        reserve.carriedDeficit = previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT
                 ? addedDeficit
-                : Math.min(previousCarriedDeficit + (isCoveredExact ? 0 : addedDeficit), need - reserve);
-        if (kind == Resize.RELAXED && (account.isRelaxed || need - relaxedNeed >= account.carriedDeficit)) {
-            account.carriedDeficit = need - relaxedNeed;
-            account.isRelaxed = true;
+                : Math.min(previousCarriedDeficit + (isCoveredExact ? 0 : addedDeficit), need - keptCents);
+        if (kind == Resize.RELAXED && (reserve.isRelaxed || need - relaxedNeed >= reserve.carriedDeficit)) {
+            reserve.carriedDeficit = need - relaxedNeed;
+            reserve.isRelaxed = true;
         }
-        account.isRelaxed &= account.carriedDeficit > 0;
-        account.unfundedReserve = need - reserve;
+        reserve.isRelaxed &= reserve.carriedDeficit > 0;
+        reserve.deficit = need - keptCents;
         // A new relaxation adds nothing to the hold while the reserve lacks funds, because that would deny its own
         // claim.
-        boolean awaitsClaim = account.isRelaxed && account.unfundedReserve > account.carriedDeficit;
-        account.heldDeficit = Math.min(
-                account.unfundedReserve, Math.max(account.heldDeficit, awaitsClaim ? 0 : account.carriedDeficit));
+        boolean awaitsClaim = reserve.isRelaxed && reserve.deficit > reserve.carriedDeficit;
+        reserve.heldDeficit =
+                Math.min(reserve.deficit, Math.max(reserve.heldDeficit, awaitsClaim ? 0 : reserve.carriedDeficit));
         boolean hasNewHold =
-                account.getShardHold() != previousHold || previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT;
+                reserve.getShardHold() != previousHold || previousCarriedDeficit == UNKNOWN_CARRIED_DEFICIT;
         confirmed.endConfirmation(account, withheldChange, excess - releasedCents, hasNewHold);
 
         Slice funds = account.member.getFundsSlice();
         holder.releaseCredit(funds, releasedCents, holder.getEpoch());
-        if (covered - reserve > releasedCents) {
+        if (covered - keptCents > releasedCents) {
             holder.expireDenial(funds);
         }
         return releasedCents;
@@ -506,28 +519,30 @@ public final class CloseReserves {
     }
 
     private void scheduleResize(AccountState account) {
-        if (!account.isResizeScheduled) {
-            account.isResizeScheduled = true;
+        if (!account.reserve.isResizeScheduled) {
+            account.reserve.isResizeScheduled = true;
             scheduledAccounts.add(account);
             scheduleDeadlineNs = Math.min(scheduleDeadlineNs, clock.getNowNs() + LARGE_CONFIRMATION_DELAY_NS);
         }
     }
 
     private void changeReserve(AccountState account, long frozenCents, long withheldCents) {
-        account.closeReserve += frozenCents;
-        account.withheldCredit += withheldCents;
-        account.revokedReserve = Math.max(0, account.revokedReserve + Math.min(0, frozenCents + withheldCents));
+        ReserveState reserve = account.reserve;
+        reserve.frozenCents += frozenCents;
+        reserve.withheldCredit += withheldCents;
+        reserve.revokedCents = Math.max(0, reserve.revokedCents + Math.min(0, frozenCents + withheldCents));
         account.member.frozen = Math.addExact(account.member.frozen, frozenCents);
         account.member.withheldCredit += withheldCents;
-        if (account.isLinear) {
+        if (reserve.isLinear) {
             addEstimate(account.member, frozenCents + withheldCents);
         }
     }
 
     private void setLinear(AccountState account, boolean isLinear) {
-        if (account.isLinear != isLinear) {
-            account.isLinear = isLinear;
-            addEstimate(account.member, isLinear ? account.getReserve() : -account.getReserve());
+        ReserveState reserve = account.reserve;
+        if (reserve.isLinear != isLinear) {
+            reserve.isLinear = isLinear;
+            addEstimate(account.member, isLinear ? reserve.getTotalCents() : -reserve.getTotalCents());
         }
     }
 

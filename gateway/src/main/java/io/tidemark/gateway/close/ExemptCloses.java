@@ -48,7 +48,7 @@ public final class ExemptCloses {
             return false;
         }
         boolean isUnfunded = !order.isOpening
-                && contracts.computeUnsecuredLoss(order, /* keepsRetention= */ account.hasConfirmedLots) > 0;
+                && contracts.computeUnsecuredLoss(order, /* keepsRetention= */ account.reserve.hasConfirmedLots) > 0;
         setExempt(order, account, isUnfunded);
         return isUnfunded;
     }

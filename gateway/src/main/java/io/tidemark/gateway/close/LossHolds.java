@@ -32,7 +32,7 @@ public final class LossHolds {
                 long freedCents = orders.streamOrders(account)
                         .filter(order -> !order.isOpening)
                         .mapToLong(close -> computeFreedMargin(close, previous))
-                        .reduce(account.lossHold, LossHolds::addCents);
+                        .reduce(account.reserve.lossHold, LossHolds::addCents);
                 reserves.setLossHold(
                         account,
                         freedCents == 0 ? 0 : Math.min(freedCents, sumUnsecuredLosses(account)),
@@ -43,15 +43,16 @@ public final class LossHolds {
 
     /** Release 0.4.0 has kept those losses in the close reserve. */
     void adoptUpgradedLosses(AccountState account) {
-        if (account.closeReserve > 0) {
-            long cents = Math.min(account.closeReserve, sumUnsecuredLosses(account));
+        if (account.reserve.frozenCents > 0) {
+            long cents = Math.min(account.reserve.frozenCents, sumUnsecuredLosses(account));
             reserves.setLossHold(account, cents, /* spentReserve= */ cents);
         }
     }
 
     /** Lowers the hold after closes have ended, or the marks have reached their losses. */
     void reviewHold(AccountState account) {
-        reserves.setLossHold(account, Math.min(account.lossHold, sumUnsecuredLosses(account)), /* spentReserve= */ 0);
+        reserves.setLossHold(
+                account, Math.min(account.reserve.lossHold, sumUnsecuredLosses(account)), /* spentReserve= */ 0);
     }
 
     private long computeFreedMargin(Order close, ReferenceData previous) {

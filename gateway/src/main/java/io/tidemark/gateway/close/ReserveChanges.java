@@ -78,8 +78,10 @@ public final class ReserveChanges {
             return;
         }
         for (AccountState account : accounts.getAccounts()) {
-            account.hedgedProducts = -1;
-            if (hasNewSpread && account.hasConfirmedLots && (account.orderedLots > 0 || account.hasUnconfirmedLots)) {
+            account.reserve.hedgedProducts = -1;
+            if (hasNewSpread
+                    && account.reserve.hasConfirmedLots
+                    && (account.orderedLots > 0 || account.reserve.hasUnconfirmedLots)) {
                 previousRanges.loadPositions(confirmed.getLots(), account.index);
                 reserves.reviewReserve(account, previousRanges.getMaxCredit());
             }
@@ -114,7 +116,7 @@ public final class ReserveChanges {
             holder.setEstimate(member.getFundsSlice(), 0);
             member.frozen = Arrays.stream(member.frozenByEngine).sum()
                     + member.accounts.stream()
-                            .mapToLong(AccountState::getReserve)
+                            .mapToLong(account -> account.reserve.getTotalCents())
                             .sum();
         }
         for (AccountState account : accounts.getAccounts()) {
@@ -142,12 +144,12 @@ public final class ReserveChanges {
     /** The shard may have more fills of earlier epochs, whose credit it must not grant until they are confirmed. */
     private void adoptAccount(AccountState account) {
         boolean canHaveHedge = positions.canHoldBothSides(account);
-        account.fencedOrderCount = canHaveHedge
+        account.reserve.fencedOrderCount = canHaveHedge
                 ? (int) orders.streamOrders(account)
                         .filter(order -> order.epoch != holder.getEpoch())
                         .count()
                 : 0;
-        if (canHaveHedge || account.hasReserve()) {
+        if (canHaveHedge || account.reserve.isActive()) {
             reserves.adoptReserve(account);
         }
     }

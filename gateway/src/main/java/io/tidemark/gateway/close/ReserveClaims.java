@@ -5,6 +5,7 @@ import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.holder.Slice;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.LogClock;
+import io.tidemark.gateway.state.ReserveState;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.wire.Reason;
@@ -43,9 +44,9 @@ public final class ReserveClaims {
 
     /** Follows a review of the reserve. A smaller claim keeps the deadline of the one that it replaces, so that the cancels are not postponed. */
     void coverDeficit(AccountState account) {
-        if (account.claimedReserve == 0) {
-            account.reserveDeadlineNs = Math.max(holder.getParkDeadlineNs(), clock.getNowNs() + MIN_TIMEOUT_NS);
-        } else if (getDeficit(account) >= account.claimedReserve) {
+        if (account.reserve.claimedCents == 0) {
+            account.reserve.claimDeadlineNs = Math.max(holder.getParkDeadlineNs(), clock.getNowNs() + MIN_TIMEOUT_NS);
+        } else if (getDeficit(account) >= account.reserve.claimedCents) {
             return;
         }
         abandonClaim(account);
@@ -53,13 +54,13 @@ public final class ReserveClaims {
     }
 
     public void onClaimResolved(AccountState account, ClaimResult result) {
-        long claimedCents = account.claimedReserve;
-        account.claimedReserve = 0;
+        long claimedCents = account.reserve.claimedCents;
+        account.reserve.claimedCents = 0;
         reserves.addGrant(account, result == ClaimResult.GRANTED ? claimedCents : 0);
         if (result == ClaimResult.GRANTED) {
             coverDeficit(account);
         } else if (result == ClaimResult.DENIED
-                && (getDeficit(account) < claimedCents || account.followsEarlierRequest)) {
+                && (getDeficit(account) < claimedCents || account.reserve.followsEarlierRequest)) {
             // A cancel may have lowered the deficit to an amount that the member has. The deadline stays.
             claimDeficit(account, /* followsEarlierRequest= */ false);
         } else {
@@ -69,20 +70,21 @@ public final class ReserveClaims {
 
     /** Returns whether the account's deficit is only of orders that can no longer trade, although their reports are missing. */
     boolean hasStoppedUnfundedOrders(AccountState account) {
-        return account.claimedReserve == 0 && cancels.areCancelsRelayed(account);
+        return account.reserve.claimedCents == 0 && cancels.areCancelsRelayed(account);
     }
 
     void abandonClaim(AccountState account) {
-        if (account.claimedReserve > 0) {
+        if (account.reserve.claimedCents > 0) {
             holder.abandonClaim(FIRST_CLAIM_ID + account.index);
-            account.claimedReserve = 0;
+            account.reserve.claimedCents = 0;
         }
     }
 
     /** Cancels orders of the account, so that its reserve falls by at least {@code cents}. */
     public void revokeReserve(AccountState account, long cents) {
-        long maxCents = Math.max(0, account.getReserve() - cents);
-        account.revokedReserve = Math.max(account.revokedReserve, account.getReserve() - maxCents);
+        ReserveState reserve = account.reserve;
+        long maxCents = Math.max(0, reserve.getTotalCents() - cents);
+        reserve.revokedCents = Math.max(reserve.revokedCents, reserve.getTotalCents() - maxCents);
         cancels.cancelExcess(account, maxCents + getToleratedNeed(account), Reason.SHORTFALL);
     }
 
@@ -95,12 +97,12 @@ public final class ReserveClaims {
         // A fill may have freed margin at the ledger, which an earlier denial does not include.
         holder.expireDenial(funds);
         ClaimResult result =
-                holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, account.reserveDeadlineNs);
+                holder.claimCredit(funds, deficit, FIRST_CLAIM_ID + account.index, account.reserve.claimDeadlineNs);
         switch (result) {
             case GRANTED -> reserves.addGrant(account, deficit);
             case PENDING -> {
-                account.claimedReserve = deficit;
-                account.followsEarlierRequest = followsEarlierRequest;
+                account.reserve.claimedCents = deficit;
+                account.reserve.followsEarlierRequest = followsEarlierRequest;
                 writer.send(
                         layout.getShardGroup(account.member.shard),
                         writer.begin(new RevaluationRequestEncoder()).member(account.member.index));
@@ -115,17 +117,17 @@ public final class ReserveClaims {
         } else if (reserves.awaitsFunding(account)) {
             cancels.cancelExcess(
                     account,
-                    account.getReserve() + getToleratedNeed(account),
+                    account.reserve.getTotalCents() + getToleratedNeed(account),
                     failure == ClaimResult.DENIED ? Reason.INSUFFICIENT_FUNDS : Reason.CREDIT_UNAVAILABLE);
         }
     }
 
     /** The cancels judge by the relaxed need, which excludes the carried deficit of a relaxed reserve already. */
     private static long getToleratedNeed(AccountState account) {
-        return account.isRelaxed ? 0 : account.carriedDeficit;
+        return account.reserve.isRelaxed ? 0 : account.reserve.carriedDeficit;
     }
 
     private static long getDeficit(AccountState account) {
-        return account.isDeficitDue ? Math.max(0, account.unfundedReserve - account.carriedDeficit) : 0;
+        return account.reserve.isDeficitDue ? Math.max(0, account.reserve.deficit - account.reserve.carriedDeficit) : 0;
     }
 }

@@ -14,6 +14,7 @@ import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.OrderedLots;
 import io.tidemark.gateway.state.Positions;
+import io.tidemark.gateway.state.ReserveState;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.margin.CreditRanges;
 import io.tidemark.margin.LinearBounds;
@@ -94,8 +95,8 @@ public final class ReserveNeeds {
 
     /** Returns the linear need of a large account with further lots whose bound is {@code addedBound}. It takes constant time. */
     static long computeLinearNeed(AccountState account, long addedBound) {
-        long bound = account.orderedBound + addedBound;
-        return bound == 0 ? 0 : Math.min(account.hedgeCredit, account.linearSlack + bound);
+        long bound = account.reserve.orderedBound + addedBound;
+        return bound == 0 ? 0 : Math.min(account.reserve.hedgeCredit, account.reserve.linearSlack + bound);
     }
 
     boolean isLarge(AccountState account) {
@@ -121,21 +122,22 @@ public final class ReserveNeeds {
         evaluationCount++;
         CreditRanges ranges = margins.getCreditRanges();
         ranges.loadPositions(confirmed.getLots(), account.index);
-        account.hedgedProducts = ranges.getHedgedProducts();
+        account.reserve.hedgedProducts = ranges.getHedgedProducts();
         return ranges;
     }
 
     /** Caches the figures of {@link #computeLinearNeed}. It follows {@link #loadPositions}, and the account has no unconfirmed fills. */
     void updateLinearFigures(AccountState account) {
+        ReserveState reserve = account.reserve;
         CreditRanges ranges = margins.getCreditRanges();
         LinearBounds bounds = margins.getLinearBounds();
         PositionStore lots = confirmed.getLots();
-        account.marginVersion = margins.getVersion();
-        account.hedgeCredit = ranges.getMaxCredit();
-        account.isLarge = account.hasConfirmedLots && isLarge(account);
-        account.linearSlack =
-                account.isLarge ? bounds.computeSlack(lots, account.index, ranges.getMaxSpreadCredit()) : 0;
-        account.orderedBound = account.isLarge ? sumOrderedBounds(account) : 0;
+        reserve.marginVersion = margins.getVersion();
+        reserve.hedgeCredit = ranges.getMaxCredit();
+        reserve.isLarge = reserve.hasConfirmedLots && isLarge(account);
+        reserve.linearSlack =
+                reserve.isLarge ? bounds.computeSlack(lots, account.index, ranges.getMaxSpreadCredit()) : 0;
+        reserve.orderedBound = reserve.isLarge ? sumOrderedBounds(account) : 0;
     }
 
     /**
@@ -175,15 +177,15 @@ public final class ReserveNeeds {
         var retentions = new PositionStore();
         List<Order> liveOrders = orders.streamOrders(account).toList();
         liveOrders.forEach(order -> addRetention(order, /* sign= */ 1, retentions));
-        if (account.bisectedOrderKey == NO_LEG) {
-            account.bisectedOrderKey = liveOrders.stream()
+        if (account.reserve.bisectedOrderKey == NO_LEG) {
+            account.reserve.bisectedOrderKey = liveOrders.stream()
                     .max(Comparator.comparingLong(order ->
                             margins.getLinearBounds().computeBound(order.contract, order.isOpening, order.heldLots)))
                     .map(order -> order.key)
                     .orElse(NO_LEG);
         }
         CreditRanges ranges = margins.getCreditRanges();
-        addLiveOrders(ranges, account, account.bisectedOrderKey);
+        addLiveOrders(ranges, account, account.reserve.bisectedOrderKey);
         ranges.addRetentions(retentions);
         return ranges.computeReserve();
     }
@@ -192,7 +194,7 @@ public final class ReserveNeeds {
     long computeRelaxedNeed(
             AccountState account, PositionStore closingLots, PositionStore openingLots, PositionStore retentions) {
         CreditRanges ranges = margins.getCreditRanges();
-        selectLeg(ranges, account.bisectedOrderKey);
+        selectLeg(ranges, account.reserve.bisectedOrderKey);
         ranges.addOrders(closingLots, /* isOpening= */ false);
         ranges.addOrders(openingLots, /* isOpening= */ true);
         ranges.addRetentions(retentions);

@@ -99,7 +99,7 @@ public final class ReserveReviews {
                 reserves.reviewReserve(account);
                 if (reserves.awaitsFunding(account)) {
                     unfundedAccounts.add(account);
-                    account.awaitingChangeCount++;
+                    account.reserve.awaitingChangeCount++;
                 }
                 claims.coverDeficit(account);
             }
@@ -130,7 +130,7 @@ public final class ReserveReviews {
         unfundedAccounts = new ArrayList<>();
     }
 
-    public void runPassStep() {
+    public void runPassBatch() {
         margins.sampleMarksIfDue();
         startup.updatePeriod(clock.getNowNs());
         if (staleCount != margins.getStaleCount()) {
@@ -149,13 +149,14 @@ public final class ReserveReviews {
                 return;
             }
             AccountState account = allAccounts.get(nextAccountIndex++);
-            if (account.lossHold > 0) {
+            if (account.reserve.lossHold > 0) {
                 lossHolds.reviewHold(account);
                 resizeCount++;
             }
-            if (account.isExitingSpread
-                    || account.isRelaxed
-                    || (hasHedgeWithOrders(account) && (account.isDeficitDue || reserves.isOutdated(account)))) {
+            if (account.reserve.isExitingSpread
+                    || account.reserve.isRelaxed
+                    || (hasHedgeWithOrders(account)
+                            && (account.reserve.isDeficitDue || reserves.isOutdated(account)))) {
                 reviewAccount(account);
                 resizeCount++;
             }
@@ -230,12 +231,12 @@ public final class ReserveReviews {
     }
 
     private static boolean hasHedgeWithOrders(AccountState account) {
-        return account.orderedLots > 0 && (account.hasConfirmedLots || account.hasUnconfirmedLots);
+        return account.orderedLots > 0 && (account.reserve.hasConfirmedLots || account.reserve.hasUnconfirmedLots);
     }
 
     private boolean tryEndWait(AccountState account) {
         boolean hasEnded = !reserves.awaitsFunding(account) || claims.hasStoppedUnfundedOrders(account);
-        account.awaitingChangeCount -= hasEnded ? 1 : 0;
+        account.reserve.awaitingChangeCount -= hasEnded ? 1 : 0;
         return hasEnded;
     }
 
@@ -252,7 +253,7 @@ public final class ReserveReviews {
     private List<AccountState> readAccounts(DataInput input) throws IOException {
         List<AccountState> selectedAccounts = new ArrayList<>();
         Snapshots.readEach(input, () -> selectedAccounts.add(accounts.getAccount(input.readInt())));
-        selectedAccounts.forEach(account -> account.awaitingChangeCount++);
+        selectedAccounts.forEach(account -> account.reserve.awaitingChangeCount++);
         return selectedAccounts;
     }
 }

@@ -86,7 +86,7 @@ public final class SpreadExits {
     }
 
     public boolean canTakeStep(AccountState account) {
-        return account.isExitingSpread || !hasExit.test(account.member.index);
+        return account.reserve.isExitingSpread || !hasExit.test(account.member.index);
     }
 
     public void returnUnusedPermits() {
@@ -102,14 +102,14 @@ public final class SpreadExits {
     public StepResult addStep(
             AccountState account, int contract, boolean isLong, long lots, long deficit, long increase) {
         Exit exit = getOrCreateExit(account);
-        boolean awaitsOtherLeg = account.isExitingSpread && computeUnfundedIncrease(account, exit, deficit) > 0;
+        boolean awaitsOtherLeg = account.reserve.isExitingSpread && computeUnfundedIncrease(account, exit, deficit) > 0;
         if (awaitsOtherLeg && exit.isLastStepLong == isLong) {
             return StepResult.REFUSED;
         }
         boolean continuesExit = exit.stepContract != ReferenceData.NOT_FOUND
                 && HedgeGroup.areInOneHedge(
                         settings.getReferenceData(), exit.baseline, BASELINE_ACCOUNT, contract, exit.stepContract);
-        long firstLotCents = !account.isExitingSpread && lots == 1 && deficit == 0
+        long firstLotCents = !account.reserve.isExitingSpread && lots == 1 && deficit == 0
                 ? Math.min(increase, computeLotRise(exit, contract, isLong))
                 : 0;
         long singleLotCents = continuesExit ? exit.singleLotCents : firstLotCents;
@@ -122,7 +122,7 @@ public final class SpreadExits {
         if (!permits.isHeld(account.member.index)) {
             return permits.requestPermit(account.member.index) ? StepResult.AWAITS_PERMIT : StepResult.REFUSED;
         }
-        if (!account.isExitingSpread) {
+        if (!account.reserve.isExitingSpread) {
             permits.setStepLoss(account.member.index, 0);
         }
         addExit(account, exit);
@@ -137,7 +137,7 @@ public final class SpreadExits {
 
     /** Returns whether the live closes may stay although they need {@code deficit} beyond the account's reserve. */
     boolean allowsDeficit(AccountState account, long deficit) {
-        if (isExempt(account.member) || !account.isExitingSpread) {
+        if (isExempt(account.member) || !account.reserve.isExitingSpread) {
             return isExempt(account.member);
         }
         Exit exit = getOrCreateExit(account);
@@ -175,7 +175,7 @@ public final class SpreadExits {
     }
 
     public void removeExpiredLots(AccountState account, ReferenceData referenceData) {
-        if (account.isExitingSpread) {
+        if (account.reserve.isExitingSpread) {
             PositionStore baseline = getOrCreateExit(account).baseline;
             baseline.visitExpiredSides(
                     referenceData,
@@ -190,7 +190,7 @@ public final class SpreadExits {
         exitsByAccount.keySet().removeIf(index -> {
             AccountState account = accounts.getAccount(index);
             setExiting(account, isInMarginCall.test(account.member.index));
-            return !account.isExitingSpread;
+            return !account.reserve.isExitingSpread;
         });
     }
 
@@ -234,8 +234,8 @@ public final class SpreadExits {
     }
 
     private void setExiting(AccountState account, boolean isExiting) {
-        if (account.isExitingSpread != isExiting) {
-            account.isExitingSpread = isExiting;
+        if (account.reserve.isExitingSpread != isExiting) {
+            account.reserve.isExitingSpread = isExiting;
             exitCountsByMember.addAndGet(account.member.index, isExiting ? 1 : -1);
         }
     }

@@ -46,7 +46,7 @@ public final class StartupPeriod {
     /** Returns whether the account's reserve depends on a group that may not have started. An operator's change does not wait for that. */
     boolean defersReview(AccountState account) {
         return endNs != 0
-                && account.awaitingChangeCount == 0
+                && account.reserve.awaitingChangeCount == 0
                 && (!leases.isHeld(account.member.shard) || hasStaleContract(account));
     }
 

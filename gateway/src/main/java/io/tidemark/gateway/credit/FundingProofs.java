@@ -49,7 +49,7 @@ public final class FundingProofs {
 
     /** The shard's status may not reflect the confirmation that follows a fence, so fenced orders void it. */
     public boolean isProven(AccountState account) {
-        return account.fencedOrderCount == 0
+        return account.reserve.fencedOrderCount == 0
                 && !unprovenMembers.get(account.member.index)
                 && isSliceCurrent(account.member);
     }
@@ -64,7 +64,7 @@ public final class FundingProofs {
         OrderedLots lots = positions.getOrderedLots();
         for (int row = account.firstOrderedRow; row != OrderedLots.NO_ROW; row = lots.getNextRow(row)) {
             if (lots.getLots(row, /* isOpening= */ true, !isLong) > 0
-                    && (account.fencedOrderCount > 0 || !margins.isCurrent(lots.getContract(row)))) {
+                    && (account.reserve.fencedOrderCount > 0 || !margins.isCurrent(lots.getContract(row)))) {
                 return true;
             }
         }

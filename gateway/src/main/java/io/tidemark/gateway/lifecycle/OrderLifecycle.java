@@ -249,7 +249,7 @@ public final class OrderLifecycle {
         positions.applyFill(order, account, lots);
         // The fill of a bust has the id of an earlier trade.
         account.member.lastTradeIds[engine] = Math.max(account.member.lastTradeIds[engine], fill.tradeId());
-        positions.addOpeningLots(order, account, -Math.min(lots, order.reservedOpeningLots));
+        positions.addOpeningLots(order, account, -Math.min(lots, order.openingLots));
         reserves.onFilled(account, order, fill, /* retainedCents= */ Math.max(0, -restCents));
         releaseExcess(order, account);
         if (!order.isOpening) {
@@ -287,7 +287,7 @@ public final class OrderLifecycle {
     /** Follows the addition of the requirement's lots to the ordered lots. */
     private void addReserve(AccountState account, Order order, Requirement requirement) {
         if (requirement.isBisected) {
-            account.bisectedOrderKey = order.key;
+            account.reserve.bisectedOrderKey = order.key;
         }
         reserves.onLotsOrdered(
                 account, order.contract, requirement.isOpening, requirement.lots, requirement.addedReserve);
@@ -395,7 +395,7 @@ public final class OrderLifecycle {
     }
 
     private void releaseOpeningLots(Order order, AccountState account, int keptLots) {
-        int lots = order.reservedOpeningLots - keptLots;
+        int lots = order.openingLots - keptLots;
         if (lots > 0) {
             positions.addOpeningLots(order, account, -lots);
             reserves.onLotsReleased(account, order.contract, /* isOpening= */ true, lots);

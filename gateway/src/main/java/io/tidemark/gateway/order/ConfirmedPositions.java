@@ -97,7 +97,7 @@ public final class ConfirmedPositions {
                 .account(account.index)
                 .contract(NO_CONTRACT)
                 .epoch(epoch)
-                .replacesAll(Messages.toFlag(!account.hasConfirmedLots))
+                .replacesAll(Messages.toFlag(!account.reserve.hasConfirmedLots))
                 .complete(Flag.FALSE);
     }
 
@@ -142,7 +142,7 @@ public final class ConfirmedPositions {
             message.getEncoder()
                     .withheldChange(withheldChange)
                     .spentReserve(spentReserve)
-                    .carriedDeficit(account.getShardHold())
+                    .carriedDeficit(account.reserve.getShardHold())
                     .complete(Flag.TRUE);
             message.sendTo(layout.getShardGroup(account.member.shard));
         }
@@ -155,7 +155,7 @@ public final class ConfirmedPositions {
     public void readSnapshot(DataInput input) throws IOException {
         confirmedLots = PositionStore.readFrom(input);
         accounts.getAccounts()
-                .forEach(account -> account.hasConfirmedLots = confirmedLots.getEntryCount(account.index) > 0);
+                .forEach(account -> account.reserve.hasConfirmedLots = confirmedLots.getEntryCount(account.index) > 0);
     }
 
     private void addChange(AccountState account, int contract, long longLots, long shortLots) {
@@ -185,10 +185,10 @@ public final class ConfirmedPositions {
 
     private void storeLots(AccountState account, long[] row) {
         boolean hasLots = getEntryCount(row) > 0;
-        if (hasLots || account.hasConfirmedLots) {
+        if (hasLots || account.reserve.hasConfirmedLots) {
             confirmedLots.copyRow(row, account.index);
         }
-        account.hasConfirmedLots = hasLots;
+        account.reserve.hasConfirmedLots = hasLots;
     }
 
     private static int getContract(long[] row, int entry) {

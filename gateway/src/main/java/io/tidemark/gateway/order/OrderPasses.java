@@ -9,20 +9,20 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Visits all live orders in steps, with a minimum interval between two passes. */
+/** Visits all live orders in batches, with a minimum interval between two passes. */
 public final class OrderPasses {
     private static final int NO_PASS = 0;
 
     private final OrderTable orders;
-    private final BatchScheduler pacer;
+    private final BatchScheduler batches;
     private final long intervalNs;
     private final Consumer<Order> visitor;
     private int nextSlot = NO_PASS;
     private long nextPassNs;
 
-    public OrderPasses(OrderTable orders, BatchScheduler pacer, long intervalNs, Consumer<Order> visitor) {
+    public OrderPasses(OrderTable orders, BatchScheduler batches, long intervalNs, Consumer<Order> visitor) {
         this.orders = orders;
-        this.pacer = pacer;
+        this.batches = batches;
         this.intervalNs = intervalNs;
         this.visitor = visitor;
     }
@@ -36,19 +36,19 @@ public final class OrderPasses {
         return true;
     }
 
-    /** Returns whether this step ends a pass. */
-    public boolean runStep(long nowNs) {
-        if (nextSlot == NO_PASS || !pacer.tryBeginStep()) {
+    /** Returns whether this batch ends a pass. */
+    public boolean runBatch(long nowNs) {
+        if (nextSlot == NO_PASS || !batches.tryBeginBatch()) {
             return false;
         }
-        for (; nextSlot <= orders.getUsedSlotCount() && pacer.hasBudget(); nextSlot++) {
-            pacer.spendSlot();
+        for (; nextSlot <= orders.getUsedSlotCount() && batches.hasBudget(); nextSlot++) {
+            batches.spendSlot();
             if (orders.getBySlot(nextSlot).key != 0) {
                 visitor.accept(orders.getBySlot(nextSlot));
             }
         }
         if (nextSlot <= orders.getUsedSlotCount()) {
-            pacer.endPartialStep();
+            batches.endPartialBatch();
             return false;
         }
         nextSlot = NO_PASS;
@@ -58,7 +58,7 @@ public final class OrderPasses {
 
     public long getNextDeadlineNs(boolean needsPass) {
         if (nextSlot != NO_PASS) {
-            return pacer.getNextStepNs();
+            return batches.getNextBatchNs();
         }
         return needsPass ? nextPassNs : StateMachine.NO_DEADLINE;
     }

@@ -34,7 +34,7 @@ public final class RelayedCancels {
     private final AccountStates accounts;
     private final Contracts contracts;
     private final OrderTable orders;
-    private final BatchScheduler pacer;
+    private final BatchScheduler batches;
     private final Outbox outbox;
     private final MessageWriter writer;
     private final OrderPasses passes;
@@ -52,17 +52,17 @@ public final class RelayedCancels {
             AccountStates accounts,
             Contracts contracts,
             OrderTable orders,
-            BatchScheduler pacer,
+            BatchScheduler batches,
             Outbox outbox) {
         this.gateway = gateway;
         this.layout = layout;
         this.accounts = accounts;
         this.contracts = contracts;
         this.orders = orders;
-        this.pacer = pacer;
+        this.batches = batches;
         this.outbox = outbox;
         writer = new MessageWriter(outbox);
-        passes = new OrderPasses(orders, pacer, PASS_INTERVAL_NS, this::visitOrder);
+        passes = new OrderPasses(orders, batches, PASS_INTERVAL_NS, this::visitOrder);
         relayedPositions = new long[layout.engineCount()];
         unconfirmedCounts = new long[layout.engineCount()];
     }
@@ -85,7 +85,7 @@ public final class RelayedCancels {
                 }
             }
         }
-        if (passes.runStep(nowNs)) {
+        if (passes.runBatch(nowNs)) {
             confirmationsByKey.keySet().removeIf(key -> orders.getBySlot(OrderTable.toSlot(key)).key != key);
         }
     }
@@ -145,7 +145,7 @@ public final class RelayedCancels {
         int shardGroup = layout.getShardGroup(accounts.getAccount(order.account).member.shard);
         unconfirmedCounts[engine]++;
         confirmationsByKey.put(order.key, false);
-        pacer.spendOrder(shardGroup);
+        batches.spendOrder(shardGroup);
         writer.send(
                 shardGroup,
                 writer.begin(new RelayedCancelEncoder())

@@ -177,7 +177,7 @@ public final class StateLoader {
         PositionStore confirmedLots = confirmed.getLots();
         for (int index = 0; index < accountCount; index++) {
             AccountState account = accounts.findAccount(distinctAccounts[index]);
-            sum += (account == null ? 0 : account.member.loadFields())
+            sum += (account == null ? 0 : account.member.loadFields() + account.reserve.loadFields())
                     + confirmedLots.loadFirstEntries(distinctAccounts[index]);
         }
         return sum;

@@ -32,17 +32,17 @@ public final class LimitSlices {
     /** Returns the row for a further member or account group. */
     int addRow() {
         rowCount++;
-        reserveLength();
+        ensureLength();
         return rowCount - 1;
     }
 
     /** A longer row moves the elements. Each is checked when it is read, so those at old indexes are only misses. */
     void setProductCount(int productCount) {
         rowLength = 2 * productCount;
-        reserveLength();
+        ensureLength();
     }
 
-    private void reserveLength() {
+    private void ensureLength() {
         long requiredLength = Math.min((long) rowCount * rowLength, MAX_LENGTH);
         if (requiredLength > slices.length) {
             slices = Arrays.copyOf(slices, BitUtil.findNextPositivePowerOfTwo((int) requiredLength));

@@ -40,7 +40,7 @@ public final class Order implements GatewayLookup.OrderState {
     public int heldLots;
 
     /** The open lots of its largest opening version, which the account's close reserve counts. Owned by {@link Positions}. */
-    public int reservedOpeningLots;
+    public int openingLots;
 
     /** The first lots of the confirmed version, which the gateway's slices of the limits cover. The engine's cover the rest. */
     public int gatewayQuantity;
@@ -171,7 +171,7 @@ public final class Order implements GatewayLookup.OrderState {
     }
 
     public boolean isCountedByReserve() {
-        return !isOpening || reservedOpeningLots > 0;
+        return !isOpening || openingLots > 0;
     }
 
     public boolean canRest() {
@@ -240,7 +240,7 @@ public final class Order implements GatewayLookup.OrderState {
 
         output.writeBoolean(isExempt);
         output.writeBoolean(wasCreditUnavailable);
-        output.writeInt(reservedOpeningLots);
+        output.writeInt(openingLots);
 
         if (filledQuantity > 0) {
             output.writeLong(averagePriceFloor);
@@ -276,7 +276,7 @@ public final class Order implements GatewayLookup.OrderState {
 
         isExempt = input.readBoolean();
         wasCreditUnavailable = input.readBoolean();
-        reservedOpeningLots = input.readInt();
+        openingLots = input.readInt();
         if (filledQuantity > 0) {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();

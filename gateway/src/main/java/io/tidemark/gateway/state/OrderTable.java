@@ -67,7 +67,7 @@ public final class OrderTable {
         this.accounts = accounts;
         int accountCount = accounts.getAccounts().size();
         allocateChunks(Math.min(accountCount * INITIAL_ORDERS_PER_ACCOUNT, MAX_INITIAL_ORDER_COUNT));
-        reserveBuckets(accountCount * EXPECTED_ORDERS_PER_ACCOUNT);
+        ensureBuckets(accountCount * EXPECTED_ORDERS_PER_ACCOUNT);
     }
 
     public int getOrderCount() {
@@ -110,7 +110,7 @@ public final class OrderTable {
 
     /** Adds an order with a new key. The caller sets the fields other than the key, the account and the order id. */
     public Order addOrder(AccountState account, long orderId) {
-        reserveBuckets(orderCount);
+        ensureBuckets(orderCount);
         int slot = takeSlot();
         Order order = getBySlot(slot);
         order.key = ++lastOrderNumber << SLOT_BITS | slot;
@@ -265,7 +265,7 @@ public final class OrderTable {
             freeSlots.pushInt(input.readInt());
         }
         int restoredCount = input.readInt();
-        reserveBuckets(restoredCount);
+        ensureBuckets(restoredCount);
         long[] keys = new long[restoredCount];
         for (int index = 0; index < restoredCount; index++) {
             keys[index] = input.readLong();
@@ -309,7 +309,7 @@ public final class OrderTable {
         }
     }
 
-    private void reserveBuckets(int expectedOrderCount) {
+    private void ensureBuckets(int expectedOrderCount) {
         while (expectedOrderCount > buckets.length / 2 && buckets.length < MAX_BUCKET_COUNT) {
             buckets = new int[buckets.length * BUCKET_GROWTH_FACTOR];
             listOrders().forEach(this::linkToBucket);

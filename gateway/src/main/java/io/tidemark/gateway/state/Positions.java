@@ -76,9 +76,9 @@ public final class Positions {
         orderedLots.releaseRow(account, order.orderedRow);
     }
 
-    /** Adds {@code lots}, which may be negative, to {@link Order#reservedOpeningLots}. */
+    /** Adds {@code lots}, which may be negative, to {@link Order#openingLots}. */
     public void addOpeningLots(Order order, AccountState account, int lots) {
-        order.reservedOpeningLots += lots;
+        order.openingLots += lots;
         orderedLots.addLots(account, order.orderedRow, /* isOpening= */ true, /* isLong= */ order.isBuy, lots);
     }
 
@@ -135,8 +135,7 @@ public final class Positions {
             AccountState account = accounts.getAccount(order.account);
             addOrder(order, account);
             addClosingLots(order, account, order.isOpening ? 0 : order.heldLots);
-            orderedLots.addLots(
-                    account, order.orderedRow, /* isOpening= */ true, order.isBuy, order.reservedOpeningLots);
+            orderedLots.addLots(account, order.orderedRow, /* isOpening= */ true, order.isBuy, order.openingLots);
         }
     }
 
