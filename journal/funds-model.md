@@ -44,5 +44,5 @@ After that fix, 3 of 4,000 seeds of this run failed:
 The run now also has large accounts, `auto` orders, steps, closes with a loss, changes of spreads and calendar charges, and two shards. It requires that the worst requirement plus the funds that the member can still spend
 fit the equity, which finds margin that is freed too early without the orders that would spend it.
 
-A draft of that check failed 9 of 600 seeds at moving marks. Seed 1045 was B702. The draft counted the hold for a stale feed and the funds of paused groups as spendable; the other eight were not traced one by one.
-With both corrected and B702 fixed, 1,400 seeds passed. Seeds reach other cases after any change of a message, so scripted tests replace the pinned ones.
+A draft of that check failed 9 of 600 seeds at moving marks. All nine were its own errors: seven counted the hold for a stale feed as spendable, and two the funds of a group that had committed nothing recently.
+The trace of one of the seven showed B702, which the hold happened to cover. After the fixes, 2,000 seeds passed. Seeds reach other cases after any change of a message, so scripted tests replace the pinned ones.
