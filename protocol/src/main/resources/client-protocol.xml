@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- Messages between clients and nodes. Money is in cents, prices in units of 1e-9. Template ids are below 100. -->
+<!-- Messages between clients and nodes. Money is in cents, prices in units of 1e-9. -->
 <sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" xmlns:xi="http://www.w3.org/2001/XInclude"
                    package="io.tidemark.protocol.wire" id="1" version="5" byteOrder="littleEndian">
   <xi:include href="protocol-types.xml"/>
@@ -36,6 +36,7 @@
     <field name="quantity" id="2" type="int64" description="The new total, filled lots included"/>
     <field name="price" id="3" type="int64"/>
     <field name="account" id="4" type="int32"/>
+    <field name="reduceOnly" id="5" type="Flag" sinceVersion="5" description="Unless it only lowers a live order's quantity, it gets the RequestResult INVALID_QUANTITY"/>
   </sbe:message>
 
   <!-- One event of an account. Each order request is answered by exactly one event with its id. -->
@@ -139,6 +140,15 @@
     <field name="resumePosition" id="2" type="int64" description="The last nextPosition received, 0 for all events, or -1 for new events only"/>
     <field name="dropCopy" id="3" type="Flag" description="The session receives events and may send no request"/>
     <field name="cancelOnDisconnect" id="4" type="Flag"/>
+    <field name="usesWindow" id="5" type="Flag" sinceVersion="5" description="A gateway sends OrderWindow, and the client keeps to it"/>
+  </sbe:message>
+
+  <!-- From a gateway to a session with usesWindow. It replaces the previous one. Cancels and reductions are exempt. -->
+  <sbe:message name="OrderWindow" id="630" sinceVersion="5">
+    <field name="endRequestId" id="1" type="int64" description="New orders and replaces may have the ids below"/>
+    <group name="closedGroups" id="2" dimensionType="GroupSize" description="Engines and shards that take no new order or replace">
+      <field name="group" id="3" type="int32"/>
+    </group>
   </sbe:message>
 
   <sbe:message name="SessionOpened" id="15">

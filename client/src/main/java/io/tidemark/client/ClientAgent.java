@@ -6,6 +6,8 @@ import io.tidemark.client.core.CoreListener;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
+import io.tidemark.client.flow.GrantedWindow;
+import io.tidemark.client.flow.WaitingRequest;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.AdminJson;
@@ -88,7 +90,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 directory.getDirectory(),
                 this);
         backlogsByGateway = IntStream.range(0, getLayout().gatewayCount())
-                .mapToObj(gateway -> new GatewayBacklog(core, gateway, config.queueCapacity(), requestTimeout))
+                .mapToObj(
+                        gateway -> new GatewayBacklog(core, gateway, config.queueCapacity(), requestTimeout.toNanos()))
                 .toList();
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
@@ -116,19 +119,38 @@ final class ClientAgent implements CoreListener, AdminCaller {
         }
     }
 
-    CompletableFuture<OrderEvent> submitNewOrder(int gateway, Order order, PendingRequests.Sender sender) {
+    CompletableFuture<OrderEvent> submitNewOrder(
+            Directory.Account account, Order order, PendingRequests.Sender sender) {
+        int gateway = account.gateway();
         var request = orderRequests.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
+        WaitingRequest.Route route = createRoute(account, order.contract());
         submit(new Submission(
-                request.response, unused -> backlogsByGateway.get(gateway).addNewOrder(request, order), newOrderQuota));
+                request.response,
+                unused -> backlogsByGateway.get(gateway).addNewOrder(request, route, order),
+                newOrderQuota));
         return request.response;
     }
 
     CompletableFuture<OrderEvent> submitReplace(
-            Directory.Account account, long orderId, long quantity, BigDecimal price, PendingRequests.Sender sender) {
-        var request = createOrderChange(account, orderId, sender);
+            Directory.Account account, long orderId, long quantity, BigDecimal price) {
+        long wirePrice = WireDecimals.encodePrice(price);
+        int gateway = account.gateway();
+        var request = createOrderChange(
+                account, orderId, target -> target.sendReplace(gateway, account.index(), orderId, quantity, wirePrice));
         Consumer<ClientCore> action = unused -> {
-            boolean isReduction = liveOrders.recordReplace(account.name(), orderId, quantity, price, request.response);
-            backlogsByGateway.get(account.gateway()).addReplace(request, account.name(), orderId, isReduction);
+            String contract = liveOrders.findContract(account.name(), orderId);
+            WaitingRequest.Route route = createRoute(account, contract);
+            if (contract == null) {
+                var reduction = createOrderChange(
+                        account,
+                        orderId,
+                        target -> target.sendReduction(gateway, account.index(), orderId, quantity, wirePrice));
+                backlogsByGateway.get(gateway).addUnknownReplace(request, reduction, route, orderId);
+            } else {
+                boolean isReduction =
+                        liveOrders.recordReplace(account.name(), orderId, quantity, price, request.response);
+                backlogsByGateway.get(gateway).addReplace(request, route, orderId, isReduction);
+            }
         };
         submit(new Submission(request.response, action, commandQuota));
         return request.response;
@@ -138,9 +160,21 @@ final class ClientAgent implements CoreListener, AdminCaller {
         var request = createOrderChange(account, orderId, sender);
         submit(new Submission(
                 request.response,
-                unused -> backlogsByGateway.get(account.gateway()).addCancel(request, account.name(), orderId),
+                unused -> backlogsByGateway
+                        .get(account.gateway())
+                        .addCancel(request, createRoute(account, null), orderId),
                 commandQuota));
         return request.response;
+    }
+
+    private WaitingRequest.Route createRoute(Directory.Account account, @Nullable String contract) {
+        GroupLayout layout = getLayout();
+        int member = account.member().index();
+        int engineGroup = contract == null
+                ? GrantedWindow.UNKNOWN_GROUP
+                : layout.getEngineGroup(directory.resolveContract(contract).engine());
+        return new WaitingRequest.Route(
+                member, account.index(), engineGroup, layout.getShardGroup(layout.getOwnerShard(member)));
     }
 
     /** Creates a cancel or a replace, whose response waits for the order's engine. */
@@ -155,7 +189,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         var request = commands.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
         submit(new Submission(
                 request.response,
-                unused -> backlogsByGateway.get(gateway).addMassCancel(request, account.name()),
+                unused -> backlogsByGateway.get(gateway).addMassCancel(request, account.index()),
                 commandQuota));
         return request.response;
     }
@@ -222,14 +256,6 @@ final class ClientAgent implements CoreListener, AdminCaller {
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
         OrderEvent event = OrderEvent.decode(message, directory.getDirectory());
         liveOrders.applyEvent(event);
-        if (requestId != NO_REQUEST) {
-            long nowNs = System.nanoTime();
-            SendWindow window = backlogsByGateway.get(gateway).getWindow();
-            window.recordResponse(nowNs);
-            if (event.reason() == Reason.OVERLOADED) {
-                window.recordRejection(orderRequests.getElapsedNs(requestId, nowNs), nowNs);
-            }
-        }
         progress.deliverEvent(event, listener);
         orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
     }
@@ -356,7 +382,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
             boolean isExpiring = false;
             while (!isClosed) {
                 boolean isIdle = sendSubmissions() && !isExpiring;
-                core.poll(isIdle ? POLL_TIMEOUT_MS : 0);
+                long timeoutMs = backlogsByGateway.stream().anyMatch(GatewayBacklog::isPaced) ? 1 : POLL_TIMEOUT_MS;
+                core.poll(isIdle ? timeoutMs : 0);
                 updateGateways();
                 long nowNs = System.nanoTime();
                 if (isExpiring || nowNs - nextExpiryNs >= 0) {
@@ -405,9 +432,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
         isClosed = true;
         Throwable cause = failure;
         failSubmissions();
-        backlogsByGateway.forEach(backlog -> backlog.failAll(new RequestNotSentException(describeClosure(), cause)));
         var unknown = new OutcomeUnknownException(describeClosure(), cause);
         List.of(orderRequests, commands, adminCalls).forEach(requests -> requests.failAll(unknown));
+        backlogsByGateway.forEach(backlog -> backlog.failAll(new RequestNotSentException(describeClosure(), cause)));
         sessionsOpened.countDown();
         if (cause == null) {
             termination.complete(null);

@@ -1,115 +1,106 @@
 package io.tidemark.client;
 
 import io.tidemark.client.core.ClientCore;
+import io.tidemark.client.flow.OrderBacklog;
+import io.tidemark.client.flow.WaitingRequest;
+import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Side;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The requests to one gateway that have no request id yet, because a new order among them waits for the {@link SendWindow}. They keep
- * their order, except that a request which only removes risk passes the orders that it does not select, and a replace those of other accounts. Only the I/O thread may call.
- */
+/** Passes a {@link MemberClient}'s requests to one gateway through an {@link OrderBacklog}. Only the I/O thread may call. */
 final class GatewayBacklog {
-    /** {@code newOrder} is null for a replace. {@code cancels} follow this entry directly. */
-    private record Entry(
-            PendingRequests<?>.Request request,
-            OrderKey key,
-            @Nullable Order newOrder,
-            List<PendingRequests<?>.Request> cancels) {}
+    private record Position(String account, String contract, Side side) {}
 
-    private record OrderKey(String account, long orderId) {}
+    private record Close(long requestId, long quantity) {}
 
-    private final Queue<Entry> entries = new ArrayDeque<>();
+    /** The latest possible close of each position that has passed a full window. */
+    private final Map<Position, Close> closesByPosition = new HashMap<>();
 
-    // The latest entry of each kind with a key.
-    private final Map<OrderKey, Entry> waitingOrders = new HashMap<>();
-    private final Map<OrderKey, Entry> waitingReplaces = new HashMap<>();
-
-    private final Map<String, Integer> entryCountsByAccount = new HashMap<>();
-
-    private final SendWindow window = new SendWindow(System.nanoTime());
     private final TimeSlice slice = new TimeSlice();
     private final ClientCore core;
+    private final OrderBacklog backlog;
     private final int gateway;
     private final int capacity;
-    private final long requestTimeoutNs;
-    private int waitingCancelCount;
+    private @Nullable IOException closeError;
 
     // They are shared, because a stack trace for each order of a flood would delay the I/O thread.
     private final RequestNotSentException overloadError;
     private final RequestNotSentException capacityError;
 
     /** New orders may take {@code capacity} slots. The queue of {@code core} needs as many again for the other requests. */
-    GatewayBacklog(ClientCore core, int gateway, int capacity, Duration requestTimeout) {
+    GatewayBacklog(ClientCore core, int gateway, int capacity, long requestTimeoutNs) {
         this.core = core;
         this.gateway = gateway;
         this.capacity = capacity;
-        requestTimeoutNs = requestTimeout.toNanos();
+        backlog = core.createBacklog(gateway, requestTimeoutNs);
         String name = core.getLayout().getGroupName(gateway);
-        overloadError = new RequestNotSentException(name + " is overloaded", null);
+        overloadError = new RequestNotSentException(name + " is overloaded or unavailable", null);
         capacityError = new RequestNotSentException("the queue is full for " + name, null);
     }
 
-    SendWindow getWindow() {
-        return window;
-    }
-
-    void addNewOrder(PendingRequests<?>.Request request, Order order) {
+    void addNewOrder(PendingRequests<?>.Request request, WaitingRequest.Route route, Order order) {
         if (checkRoom(request, capacity)) {
-            addEntry(new Entry(request, new OrderKey(order.account(), order.orderId()), order, new ArrayList<>()));
-        } else if (!entries.isEmpty()) {
-            long nowNs = System.nanoTime();
-            window.recordOverflow(entries.element().request().getElapsedNs(nowNs), nowNs);
+            backlog.addOrder(new Entry(request, route, order.orderId()) {
+                @Override
+                protected boolean refuse() {
+                    if (!tryPassAsClose(order)) {
+                        return super.refuse();
+                    }
+                    send();
+                    return false;
+                }
+            });
+            sendDueRequests();
         }
     }
 
-    /** A reduction passes the waiting orders as a cancel does, but no earlier replace of its own order. */
-    void addReplace(PendingRequests<?>.Request request, String account, long orderId, boolean isReduction) {
+    /** Adds a replace of an order whose terms are known. A reduction passes the backlog, but no earlier request of its own order. */
+    void addReplace(PendingRequests<?>.Request request, WaitingRequest.Route route, long orderId, boolean isReduction) {
         if (!checkRoom(request, 2L * capacity)) {
             return;
         }
-        var key = new OrderKey(account, orderId);
-        if (!entryCountsByAccount.containsKey(account) || (isReduction && !waitingReplaces.containsKey(key))) {
+        if (isReduction && backlog.canPass(route.account(), orderId)) {
             request.sendTo(core);
         } else {
-            addEntry(new Entry(request, key, /* newOrder= */ null, List.of()));
+            backlog.addReplace(new Entry(request, route, orderId));
+            sendDueRequests();
         }
     }
 
-    /** The orders in the window may be waiting for credit, which a cancel must not. So it waits only for its own order. */
-    void addCancel(PendingRequests<?>.Request request, String account, long orderId) {
-        if (!checkRoom(request, 2L * capacity)) {
-            return;
+    /**
+     * Adds a replace of an order whose terms only the gateway knows. If it has to wait, {@code reduction} passes the backlog for it: the
+     * same replace with {@code reduceOnly}.
+     */
+    void addUnknownReplace(
+            PendingRequests<OrderEvent>.Request request,
+            PendingRequests<OrderEvent>.Request reduction,
+            WaitingRequest.Route route,
+            long orderId) {
+        if (backlog.canSend(route.engineGroup(), route.shardGroup()) || !backlog.canPass(route.account(), orderId)) {
+            addReplace(request, route, orderId, /* isReduction= */ false);
+        } else if (checkRoom(request, 2L * capacity)) {
+            reduction.sendTo(core);
+            backlog.addReplace(new UnknownReplace(request, reduction.response, route, orderId));
         }
-        Entry order = waitingOrders.get(new OrderKey(account, orderId));
-        if (order == null) {
-            request.sendTo(core);
-        } else {
-            order.cancels().add(request);
-            waitingCancelCount++;
+    }
+
+    void addCancel(PendingRequests<?>.Request request, WaitingRequest.Route route, long orderId) {
+        if (checkRoom(request, 2L * capacity)) {
+            backlog.addCancel(new Entry(request, route, orderId));
         }
     }
 
     /** A mass cancel covers the earlier orders of {@code account}, so it ends their wait. */
-    void addMassCancel(PendingRequests<?>.Request request, String account) {
-        if (!checkRoom(request, 2L * capacity)) {
-            return;
+    void addMassCancel(PendingRequests<?>.Request request, int account) {
+        if (checkRoom(request, 2L * capacity)) {
+            backlog.sendRequests(waitingAccount -> waitingAccount == account);
+            request.sendTo(core);
         }
-        for (int count = entries.size(); count > 0; count--) {
-            Entry entry = entries.remove();
-            if (entry.key().account().equals(account)) {
-                sendEntry(entry);
-            } else {
-                entries.add(entry);
-            }
-        }
-        request.sendTo(core);
     }
 
     /** Sends the due requests in a new {@link TimeSlice}, which the following additions share. */
@@ -123,72 +114,113 @@ final class GatewayBacklog {
         return slice.isExhausted();
     }
 
-    /** Without a responsive leader, all requests wait in the core. */
-    private void sendDueRequests() {
-        for (Entry entry = entries.peek(); entry != null && slice.tryContinue(); entry = entries.peek()) {
-            long nowNs = System.nanoTime();
-            SendWindow.Decision decision = entry.newOrder() == null
-                    ? SendWindow.Decision.SEND
-                    : window.decideOrder(
-                            entry.newOrder(), core.getNextRequestId(gateway), core.getAppliedRequestId(gateway), nowNs);
-            if (decision == SendWindow.Decision.WAIT
-                    && entry.request().getElapsedNs(nowNs) < window.getMaxWaitNs(requestTimeoutNs)
-                    && core.isSessionResponsive(gateway)) {
-                return;
-            }
-            entries.remove();
-            if (decision == SendWindow.Decision.REFUSE) {
-                entry.request().response.completeExceptionally(overloadError);
-                finishEntry(entry);
-            } else {
-                sendEntry(entry);
-            }
-        }
+    boolean isPaced() {
+        return backlog.isPaced();
     }
 
     void sendAllRequests() {
-        while (!entries.isEmpty()) {
-            sendEntry(entries.remove());
-        }
+        backlog.sendRequests(account -> true);
     }
 
     void failAll(IOException error) {
-        for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
-            entry.request().response.completeExceptionally(error);
-            entry.cancels().forEach(cancel -> cancel.response.completeExceptionally(error));
-        }
+        closeError = error;
+        sendAllRequests();
+    }
+
+    private void sendDueRequests() {
+        backlog.poll(System.nanoTime(), slice::tryContinue);
     }
 
     /** Fails {@code request} and returns false if {@code maxCount} requests wait here and in the core. */
     private boolean checkRoom(PendingRequests<?>.Request request, long maxCount) {
         long queuedCount = core.getNextRequestId(gateway) - core.getAppliedRequestId(gateway);
-        boolean hasRoom = entries.size() + waitingCancelCount + queuedCount < maxCount;
+        boolean hasRoom = backlog.getRequestCount() + queuedCount < maxCount;
         if (!hasRoom) {
             request.response.completeExceptionally(capacityError);
         }
         return hasRoom;
     }
 
-    private void addEntry(Entry entry) {
-        entries.add(entry);
-        entryCountsByAccount.merge(entry.key().account(), 1, Integer::sum);
-        getEntriesByKey(entry).put(entry.key(), entry);
-        sendDueRequests();
+    /** As at the gateway, one close of each position passes an overload at a time. So does a smaller one, since the position may not cover the first. */
+    private boolean tryPassAsClose(Order order) {
+        var position = new Position(order.account(), order.contract(), order.side());
+        Close earlier = closesByPosition.get(position);
+        if (order.effect() == Effect.OPEN
+                || (earlier != null
+                        && earlier.requestId() >= core.getAppliedRequestId(gateway)
+                        && earlier.quantity() <= order.quantity())) {
+            return false;
+        }
+        closesByPosition.put(position, new Close(core.getNextRequestId(gateway), order.quantity()));
+        return true;
     }
 
-    private void sendEntry(Entry entry) {
-        entry.request().sendTo(core);
-        finishEntry(entry);
+    private class Entry extends WaitingRequest {
+        private final PendingRequests<?>.Request request;
+
+        Entry(PendingRequests<?>.Request request, Route route, long orderId) {
+            super(route, orderId, request.submitTimeNs);
+            this.request = request;
+        }
+
+        @Override
+        protected void send() {
+            if (closeError != null) {
+                request.response.completeExceptionally(closeError);
+            } else {
+                request.sendTo(core);
+            }
+        }
+
+        @Override
+        protected boolean refuse() {
+            request.response.completeExceptionally(overloadError);
+            return true;
+        }
     }
 
-    private void finishEntry(Entry entry) {
-        getEntriesByKey(entry).remove(entry.key(), entry);
-        entryCountsByAccount.computeIfPresent(entry.key().account(), (unused, count) -> count > 1 ? count - 1 : null);
-        waitingCancelCount -= entry.cancels().size();
-        entry.cancels().forEach(cancel -> cancel.sendTo(core));
-    }
+    /** A replace that is left out if the gateway takes it as a reduction. */
+    private final class UnknownReplace extends Entry {
+        private final CompletableFuture<?> outcome;
+        private boolean isApplied;
+        private boolean isNoReduction;
 
-    private Map<OrderKey, Entry> getEntriesByKey(Entry entry) {
-        return entry.newOrder() == null ? waitingReplaces : waitingOrders;
+        UnknownReplace(
+                PendingRequests<OrderEvent>.Request request,
+                CompletableFuture<OrderEvent> reduction,
+                Route route,
+                long orderId) {
+            super(request, route, orderId);
+            outcome = reduction.whenComplete((event, error) -> {
+                isApplied = event != null;
+                isNoReduction = error instanceof InvalidInputException;
+                if (isApplied) {
+                    request.response.complete(event);
+                } else if (error instanceof OutcomeUnknownException) {
+                    request.response.completeExceptionally(error);
+                }
+            });
+        }
+
+        @Override
+        protected boolean isReady() {
+            return outcome.isDone();
+        }
+
+        @Override
+        protected void send() {
+            if (!isApplied) {
+                super.send();
+            }
+        }
+
+        @Override
+        protected boolean refuse() {
+            if (isNoReduction) {
+                return super.refuse();
+            }
+            send();
+            return false;
+        }
     }
 }

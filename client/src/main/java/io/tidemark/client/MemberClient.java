@@ -57,7 +57,7 @@ public final class MemberClient implements AutoCloseable {
         int contract = directory.resolveContract(order.contract()).index();
         long price = WireDecimals.encodePrice(order.price());
         return agent.submitNewOrder(
-                account.gateway(),
+                account,
                 order,
                 core -> core.sendOrder(
                         account.gateway(),
@@ -80,14 +80,7 @@ public final class MemberClient implements AutoCloseable {
     /** {@code quantity} is the new total, filled lots included. */
     public CompletableFuture<OrderEvent> replaceOrder(
             String accountName, long orderId, long quantity, BigDecimal price) {
-        Directory.Account account = resolveTradingAccount(accountName);
-        long wirePrice = WireDecimals.encodePrice(price);
-        return agent.submitReplace(
-                account,
-                orderId,
-                quantity,
-                price,
-                core -> core.sendReplace(account.gateway(), account.index(), orderId, quantity, wirePrice));
+        return agent.submitReplace(resolveTradingAccount(accountName), orderId, quantity, price);
     }
 
     /** Returns the blocking queries for the member's own funds, positions, live orders and statements. */

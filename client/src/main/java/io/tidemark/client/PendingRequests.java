@@ -28,7 +28,7 @@ final class PendingRequests<T> {
     /** One request from its submission, on any thread, to its response. */
     final class Request {
         final CompletableFuture<T> response = new CompletableFuture<>();
-        private final long submitTimeNs = System.nanoTime();
+        final long submitTimeNs = System.nanoTime();
         private final int group;
         private final Expiry expiry;
         private final Sender sender;
@@ -39,7 +39,7 @@ final class PendingRequests<T> {
             this.sender = sender;
         }
 
-        long getElapsedNs(long nowNs) {
+        private long getElapsedNs(long nowNs) {
             return nowNs - submitTimeNs;
         }
 
@@ -69,12 +69,6 @@ final class PendingRequests<T> {
     /** Any thread may call. */
     Request createRequest(int group, Expiry expiry, Sender sender) {
         return new Request(group, expiry, sender);
-    }
-
-    /** Returns the time since the request's submission, or {@link Long#MAX_VALUE} if it has been answered or has timed out. */
-    long getElapsedNs(long requestId, long nowNs) {
-        Request request = requestsById.get(requestId);
-        return request == null ? Long.MAX_VALUE : request.getElapsedNs(nowNs);
     }
 
     /** Returns the future of the request, unless it has been answered or has timed out. */

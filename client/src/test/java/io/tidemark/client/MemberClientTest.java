@@ -7,6 +7,7 @@ import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
 import io.tidemark.client.core.SessionRefusedException;
+import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.SessionProtocol;
@@ -14,15 +15,18 @@ import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.flow.WaitLimit;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.AccountSnapshotEncoder;
 import io.tidemark.protocol.wire.AdminCallDecoder;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
+import io.tidemark.protocol.wire.OrderWindowEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
@@ -43,6 +47,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.agrona.CloseHelper;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -53,7 +58,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(30)
 class MemberClientTest {
@@ -454,28 +458,69 @@ class MemberClientTest {
         leader.skipToFrame(AdminCallDecoder.TEMPLATE_ID);
     }
 
+    /** B291: the position may not cover the large order, so the smaller close passes too. */
     @Test
     void overloadRefusesTheOrdersAheadOfACancelButNoFirstClose() throws Exception {
         connectClient(group.createConfig());
+        grantWindow(/* requestCount= */ 100, /* closedGroups...= */ 1);
         List<CompletableFuture<OrderEvent>> flood = placeOrders(1, FLOOD_ORDER_COUNT, Effect.OPEN);
-        List<CompletableFuture<OrderEvent>> closes = placeOrders(FLOOD_ORDER_COUNT + 1, 2, Effect.CLOSE);
-        var unused = client.cancelOrder("A1", FLOOD_ORDER_COUNT + 1);
-        leader.expectMessage(new RequestBatchDecoder());
-        TimeUnit.NANOSECONDS.sleep(SendWindow.MIN_REJECTION_DELAY_NS);
+        var unusedLarge = client.placeOrder(Order.createMarket("A1", FLOOD_ORDER_COUNT + 1, "ESZ", Side.BUY, 100)
+                .withEffect(Effect.AUTO));
+        List<CompletableFuture<OrderEvent>> closes = placeOrders(FLOOD_ORDER_COUNT + 2, 2, Effect.CLOSE);
+        var unusedCancel = client.cancelOrder("A1", FLOOD_ORDER_COUNT + 2);
 
-        leader.sendEvent(
-                FIRST_POSITION + 1,
-                event -> event.requestId(clientId).eventType(EventType.REJECTED).reason(Reason.OVERLOADED));
+        TimeUnit.NANOSECONDS.sleep(WaitLimit.MAX_WAIT_NS);
+        var unusedTrigger = placeOrders(FLOOD_ORDER_COUNT + 4, 1, Effect.OPEN);
 
-        for (CompletableFuture<OrderEvent> refused : List.of(flood.get(FLOOD_ORDER_COUNT - 1), closes.get(1))) {
+        for (CompletableFuture<OrderEvent> refused :
+                List.of(flood.get(0), flood.get(FLOOD_ORDER_COUNT - 1), closes.get(1))) {
             assertThatThrownBy(refused::join)
                     .hasCauseInstanceOf(RequestNotSentException.class)
                     .hasMessageContaining("gateway-0 is overloaded");
         }
         assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID))
-                .isSorted()
-                .hasSizeLessThan(2 * SendWindow.MIN_SIZE)
-                .endsWith(FLOOD_ORDER_COUNT + 1L);
+                .containsExactly(FLOOD_ORDER_COUNT + 1L, FLOOD_ORDER_COUNT + 2L);
+    }
+
+    @Test
+    void ordersFollowTheGrantedWindow() throws Exception {
+        connectClient(group.createConfig());
+        grantWindow(2);
+        var unusedResponses = List.of(placeOrders(1, 5, Effect.OPEN), client.cancelOrder("A1", 1));
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).containsExactly(1L, 2L);
+
+        grantWindow(5);
+        var unusedCancel = client.cancelOrder("A1", 4);
+
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).containsExactly(3L, 4L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitingReplaceOfAnUnknownOrderIsSentAgainUnlessItWasAReduction(boolean isReduction) throws Exception {
+        connectClient(group.createConfig());
+        grantWindow(0);
+        var response = client.replaceOrder("A1", 1, 9, BigDecimal.ONE);
+        UnsafeBuffer batch = leader.skipToFrame(RequestBatchDecoder.TEMPLATE_ID);
+        assertThat(Messages.wrapDecoder(new ReplaceOrderDecoder(), batch, Messages.getFixedLength(batch, 0))
+                        .reduceOnly())
+                .isEqualTo(Flag.TRUE);
+
+        if (isReduction) {
+            leader.sendEvent(
+                    FIRST_POSITION + 2, event -> event.requestId(clientId).eventType(EventType.REPLACED));
+            events.take();
+        } else {
+            leader.sendMessage(
+                    new RequestResultEncoder(),
+                    result -> result.requestId(clientId).reason(Reason.INVALID_QUANTITY));
+        }
+        grantWindow(10);
+        var unused = client.cancelAllOrders("A1");
+
+        assertThat(listRequestsUpToMassCancel().contains(ReplaceOrderDecoder.TEMPLATE_ID))
+                .isNotEqualTo(isReduction);
+        assertThat(response.isDone()).isEqualTo(isReduction);
     }
 
     @Test
@@ -485,7 +530,7 @@ class MemberClientTest {
 
         var unusedResponse = client.cancelOrder("A1", 2);
 
-        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * GrantedWindow.INITIAL_SIZE);
     }
 
     @Test
@@ -494,7 +539,7 @@ class MemberClientTest {
 
         var unused = client.replaceOrder("A1", 1, 9, BigDecimal.ONE);
 
-        assertThat(listOrderIdsBefore(ReplaceOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+        assertThat(listOrderIdsBefore(ReplaceOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * GrantedWindow.INITIAL_SIZE);
     }
 
     @Test
@@ -513,7 +558,7 @@ class MemberClientTest {
         var unusedResponses = List.of(client.replaceOrder("A1", 1, 9, BigDecimal.ONE), client.cancelAllOrders("A1"));
 
         assertThat(listRequestsUpToMassCancel().indexOf(ReplaceOrderDecoder.TEMPLATE_ID))
-                .isBetween(0, 2 * SendWindow.MIN_SIZE);
+                .isBetween(0, 2 * GrantedWindow.INITIAL_SIZE);
     }
 
     @Test
@@ -526,15 +571,11 @@ class MemberClientTest {
 
         assertThat(listRequestsUpToMassCancel().indexOf(ReplaceOrderDecoder.TEMPLATE_ID))
                 .as("the requests ahead of the replace")
-                .isBetween(SendWindow.MIN_SIZE, 2 * SendWindow.MIN_SIZE);
+                .isBetween(GrantedWindow.INITIAL_SIZE, 2 * GrantedWindow.INITIAL_SIZE);
     }
 
-    /** An earlier client has placed the order, with more lots at this price. */
+    /** B292: an earlier client has placed the order, with more lots at this price. */
     @Test
-    @ExpectedToFail(
-            value =
-                    "B292: the reducing replace of an order whose accept this client has not seen waits behind the window",
-            withExceptions = AssertionError.class)
     void reducingReplaceOfAnEarlierClientsOrderPassesTheWaitingOrders() throws Exception {
         connectClient(group.createConfig());
         var unusedFlood = placeOrders(2, FLOOD_ORDER_COUNT, Effect.OPEN);
@@ -543,7 +584,7 @@ class MemberClientTest {
 
         assertThat(listRequestsUpToMassCancel().indexOf(ReplaceOrderDecoder.TEMPLATE_ID))
                 .as("the requests ahead of the replace")
-                .isLessThan(2 * SendWindow.MIN_SIZE);
+                .isEqualTo(GrantedWindow.INITIAL_SIZE);
     }
 
     /** Each case has the quantity and the price of two replaces, and the number of them that cannot add a trade. */
@@ -597,7 +638,7 @@ class MemberClientTest {
         var unusedResponse = client.cancelAllOrders("A2");
 
         assertThat(listOrderIdsBefore(MassCancelDecoder.TEMPLATE_ID))
-                .hasSizeLessThan(2 * SendWindow.MIN_SIZE)
+                .hasSizeLessThan(2 * GrantedWindow.INITIAL_SIZE)
                 .contains(9_999L);
     }
 
@@ -618,7 +659,7 @@ class MemberClientTest {
 
         var unusedResponses = List.of(client.cancelAtEngines("M1", null), client.cancelOrder("A1", 1));
 
-        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * SendWindow.MIN_SIZE);
+        assertThat(listOrderIdsBefore(CancelOrderDecoder.TEMPLATE_ID)).hasSizeLessThan(2 * GrantedWindow.INITIAL_SIZE);
     }
 
     @Test
@@ -808,6 +849,16 @@ class MemberClientTest {
                 opened -> opened.nextRequestId(clientId).nextPosition(FIRST_POSITION));
         client = connection.get();
         return open;
+    }
+
+    /** Returns once the client has the window. */
+    private void grantWindow(int requestCount, int... closedGroups) throws InterruptedException {
+        leader.sendMessage(new OrderWindowEncoder(), window -> {
+            var rows = window.endRequestId(clientId + requestCount).closedGroupsCount(closedGroups.length);
+            IntStream.of(closedGroups).forEach(closedGroup -> rows.next().group(closedGroup));
+        });
+        leader.sendEvent(FIRST_POSITION + 1, event -> event.eventType(EventType.CANCELLED));
+        events.take();
     }
 
     private void connectWithRestingOrderAndFlood() throws Exception {

@@ -17,6 +17,7 @@ import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -85,7 +86,11 @@ final class RequestDispatcher {
             }
             case ReplaceOrderDecoder.TEMPLATE_ID -> {
                 request.readReplace(Messages.wrapDecoder(replace, buffer, offset));
-                submitRequest(clientId, requestId, replace.account());
+                if (replace.reduceOnlyRaw() == Flag.TRUE.value() && !isReduction(replace.account())) {
+                    reportResult(clientId, requestId, Reason.INVALID_QUANTITY);
+                } else {
+                    submitRequest(clientId, requestId, replace.account());
+                }
             }
             case CancelOrderDecoder.TEMPLATE_ID -> {
                 AccountState account = resolveAccount(
@@ -116,6 +121,14 @@ final class RequestDispatcher {
             }
             default -> throw Invariant.createViolation("a gateway cannot handle request template " + templateId);
         }
+    }
+
+    /** The request for an unknown account is left to {@link #resolveAccount}. A parked replace of the order may change its terms. */
+    private boolean isReduction(int accountIndex) {
+        AccountState account = accounts.findAccount(accountIndex);
+        return account == null
+                || (shedder.isReduction(request, account)
+                        && (account.queue == null || !account.queue.hasRequests(request.orderId)));
     }
 
     private void reportResult(long clientId, long requestId, Reason reason) {

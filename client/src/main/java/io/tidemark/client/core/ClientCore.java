@@ -1,5 +1,7 @@
 package io.tidemark.client.core;
 
+import io.tidemark.client.flow.GrantedWindow;
+import io.tidemark.client.flow.OrderBacklog;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
@@ -21,7 +23,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -47,6 +51,9 @@ public final class ClientCore implements Closeable {
     /** Transfers and admin calls have the ids below. */
     static final long MIN_CLIENT_ID = 1L << 48;
 
+    /** A shorter backlog is only delayed, as at a node that has just started. */
+    private static final int BURST_COUNT = 8_192;
+
     private static final long TIMER_INTERVAL_MS = 10;
 
     /** A selector waits in whole milliseconds, which is too long while a write is deferred. */
@@ -65,6 +72,7 @@ public final class ClientCore implements Closeable {
     private final Selector selector;
     private final AddressBook addressBook;
     private final @Nullable GroupSession[] sessionsByGroup;
+    private final Map<Integer, GrantedWindow> windowsByGroup = new HashMap<>();
     private GroupSession[] sessions = {};
     private long lastCallId;
     private boolean hasDeferredRequests;
@@ -102,6 +110,14 @@ public final class ClientCore implements Closeable {
 
     public boolean isSessionOpen(int group) {
         return getSession(group).isOpen();
+    }
+
+    /**
+     * Makes the session with {@code gateway} use its window, and must precede its opening. All new orders and replaces must then pass the
+     * returned backlog, which refuses them after {@code timeoutNs} at the latest.
+     */
+    public OrderBacklog createBacklog(int gateway, long timeoutNs) {
+        return new OrderBacklog(windowsByGroup.computeIfAbsent(gateway, this::createWindow), BURST_COUNT, timeoutNs);
     }
 
     /** Returns whether the session with {@code group} is open, and its leader has sent something in the last second. */
@@ -167,6 +183,15 @@ public final class ClientCore implements Closeable {
     }
 
     public long sendReplace(int gateway, int account, long orderId, long quantity, long price) {
+        return sendReplace(gateway, account, orderId, quantity, price, /* isReduceOnly= */ false);
+    }
+
+    /** Sends a replace that gets the result {@code INVALID_QUANTITY} unless it only lowers the quantity of a live order. */
+    public long sendReduction(int gateway, int account, long orderId, long quantity, long price) {
+        return sendReplace(gateway, account, orderId, quantity, price, /* isReduceOnly= */ true);
+    }
+
+    private long sendReplace(int gateway, int account, long orderId, long quantity, long price, boolean isReduceOnly) {
         RequestQueue queue = getRequests(gateway);
         long requestId = queue.reserveId();
         if (requestId != QUEUE_FULL) {
@@ -174,7 +199,8 @@ public final class ClientCore implements Closeable {
                     .orderId(orderId)
                     .quantity(quantity)
                     .price(price)
-                    .account(account);
+                    .account(account)
+                    .reduceOnly(Messages.toFlag(isReduceOnly));
         }
         return requestId;
     }
@@ -299,6 +325,10 @@ public final class ClientCore implements Closeable {
         selector.close();
     }
 
+    private GrantedWindow createWindow(int gateway) {
+        return new GrantedWindow(() -> getNextRequestId(gateway), () -> getAppliedRequestId(gateway));
+    }
+
     private RequestQueue getRequests(int group) {
         return getSession(group).requireSession().getRequests();
     }
@@ -310,7 +340,14 @@ public final class ClientCore implements Closeable {
 
     private GroupSession addSession(int group) {
         var session = new GroupSession(
-                group, configByGroup.apply(group), options, directory, addressBook, selector, listener);
+                group,
+                configByGroup.apply(group),
+                options,
+                directory,
+                addressBook,
+                selector,
+                listener,
+                windowsByGroup.get(group));
         addressBook.addTracker(session.getTracker());
         sessionsByGroup[group] = session;
         sessions = ArrayUtil.add(sessions, session);

@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
@@ -9,6 +10,7 @@ import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.EventBatchDecoder;
 import io.tidemark.protocol.wire.OpenSessionEncoder;
+import io.tidemark.protocol.wire.OrderWindowDecoder;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.ResumeGapDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
@@ -22,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's conversation with one replica group, which continues across leaders and connections. */
 final class GroupSession implements LeaderTracker.Listener {
@@ -36,6 +39,8 @@ final class GroupSession implements LeaderTracker.Listener {
     private final EventBatchDecoder eventBatch = new EventBatchDecoder();
     private final AccountEventDecoder event = new AccountEventDecoder();
     private final RequestResultDecoder requestResult = new RequestResultDecoder();
+    private final OrderWindowDecoder orderWindow = new OrderWindowDecoder();
+    private final @Nullable GrantedWindow window;
     private final int group;
     private final boolean isGateway;
     private final SessionOptions.Mode mode;
@@ -64,7 +69,9 @@ final class GroupSession implements LeaderTracker.Listener {
             Directory directory,
             AddressBook addressBook,
             Selector selector,
-            CoreListener listener) {
+            CoreListener listener,
+            @Nullable GrantedWindow window) {
+        this.window = window;
         this.group = group;
         this.listener = listener;
         isGateway = directory.getLayout().getRole(group) == Role.GATEWAY;
@@ -176,6 +183,7 @@ final class GroupSession implements LeaderTracker.Listener {
             case EventBatchDecoder.TEMPLATE_ID -> onEventBatch(buffer, offset, length);
             case RequestResultDecoder.TEMPLATE_ID ->
                 onRequestResult(Messages.wrapDecoder(requestResult, buffer, offset));
+            case OrderWindowDecoder.TEMPLATE_ID -> onOrderWindow(Messages.wrapDecoder(orderWindow, buffer, offset));
             case SessionOpenedDecoder.TEMPLATE_ID ->
                 onSessionOpened(Messages.wrapDecoder(new SessionOpenedDecoder(), buffer, offset));
             case TransferResultDecoder.TEMPLATE_ID ->
@@ -198,6 +206,7 @@ final class GroupSession implements LeaderTracker.Listener {
                 open -> open.clientId(requests.getClientId())
                         .resumePosition(eventPosition)
                         .dropCopy(Messages.toFlag(mode == SessionOptions.Mode.DROP_COPY))
+                        .usesWindow(Messages.toFlag(window != null))
                         .cancelOnDisconnect(Messages.toFlag(mode == SessionOptions.Mode.CANCEL_ON_DISCONNECT)));
     }
 
@@ -210,6 +219,15 @@ final class GroupSession implements LeaderTracker.Listener {
         requests.rewindTo(opened.nextRequestId());
         if (isGateway) {
             advancePosition(eventPosition == SessionProtocol.LATEST_POSITION ? opened.nextPosition() : eventPosition);
+        }
+    }
+
+    private void onOrderWindow(OrderWindowDecoder message) {
+        if (window != null) {
+            window.setEndRequestId(message.endRequestId());
+            for (OrderWindowDecoder.ClosedGroupsDecoder row : message.closedGroups()) {
+                window.closeGroup(row.group());
+            }
         }
     }
 

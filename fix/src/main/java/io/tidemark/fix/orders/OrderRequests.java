@@ -25,6 +25,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
@@ -189,7 +190,8 @@ public final class OrderRequests {
                         .orderId(order.orderId)
                         .quantity(quantity)
                         .price(price)
-                        .account(account);
+                        .account(account)
+                        .reduceOnly(Flag.FALSE);
             } else {
                 Messages.wrapEncoder(cancel, request.buffer, 0)
                         .orderId(order.orderId)

@@ -69,6 +69,11 @@ public final class LoadShedder {
         overloadedGroups.clear();
     }
 
+    /** Returns whether {@code request} is a replace that no overload rejects. */
+    public boolean isReduction(Request request, AccountState account) {
+        return validator.isReduction(request, account);
+    }
+
     /** Returns whether it has rejected the request. A reducing replace and the first close of a position always pass. */
     public boolean tryShedRequest(Request request, AccountState account) {
         if (overloadedGroups.isEmpty()) {
@@ -97,7 +102,6 @@ public final class LoadShedder {
     private boolean isOverloaded(int contract, AccountState account) {
         return isSheddingAll()
                 || overloadedGroups.get(contracts.getEngineGroup(contract))
-                || overloadedGroups.get(layout.getShardGroup(account.member.shard))
-                || (account.hasGroup() && overloadedGroups.get(layout.getShardGroup(account.groupShard)));
+                || overloadedGroups.get(layout.getShardGroup(account.member.shard));
     }
 }

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.GatewayFixture;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.wire.AdmissionVerdictEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,11 +64,36 @@ class LoadShedderTest extends GatewayFixture {
                 "accepted 5 x6 0.00");
     }
 
+    /** B292. */
+    @Test
+    void reduceOnlyReplaceAppliesOnlyIfItLowersTheQuantity() {
+        placeOrder(ACCOUNT, 1, 3, 100);
+
+        sendReduceOnly(1, 4, 100);
+        sendReduceOnly(1, 2, 101);
+        sendReduceOnly(2, 2, 100);
+        assertThat(results.values()).hasSize(3).containsOnly(Reason.INVALID_QUANTITY);
+
+        sendReduceOnly(1, 2, 100);
+        runEngine();
+        assertThat(getLastEvent().type()).isEqualTo(EventType.REPLACED);
+    }
+
     @Test
     void overloadOfAnotherGroupRejectsNothing() {
         applyVerdict(1);
 
         placeOrder(ACCOUNT, 1, 1, 100);
+    }
+
+    private void sendReduceOnly(long orderId, long quantity, long price) {
+        sendRequest(Messages.encode(
+                new ReplaceOrderEncoder(),
+                replace -> replace.account(ACCOUNT)
+                        .orderId(orderId)
+                        .quantity(quantity)
+                        .price(price * Prices.ONE)
+                        .reduceOnly(Flag.TRUE)));
     }
 
     private void applyVerdict(int... groups) {

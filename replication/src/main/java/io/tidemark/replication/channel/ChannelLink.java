@@ -1,6 +1,7 @@
 package io.tidemark.replication.channel;
 
 import io.tidemark.protocol.HeapBuffer;
+import io.tidemark.protocol.flow.DrainRate;
 import io.tidemark.replication.channel.monitor.LinkClocks;
 import io.tidemark.replication.channel.monitor.SilenceMonitor;
 import io.tidemark.replication.channel.packet.ChannelCounters;
@@ -29,8 +30,11 @@ final class ChannelLink {
     private boolean isResponseDue;
     private boolean isLossLogged;
     private int pendingFlags;
-    private boolean isCongestionSent;
-    private boolean isCongestionReceived;
+    private long sentCongestionMask;
+    private long receivedCongestionMask;
+    private boolean isMaskFresh;
+    private long maskExpiryNs;
+    private long maskRepeatNs;
     private long nextPollNs = Long.MIN_VALUE;
     private long polledPositionSum;
     private long retryNs = Long.MIN_VALUE;
@@ -74,7 +78,8 @@ final class ChannelLink {
         silence.recordContact(packet.getReceiverTimeNs());
         clocks.recordPeerTime(source.term(), packet.getSenderTimeNs());
         sender.onAck(packet.getAckPosition());
-        isCongestionReceived = packet.hasFlag(ChannelPacket.CONGESTED);
+        receivedCongestionMask = packet.getCongestionMask();
+        isMaskFresh = true;
         boolean isRouteChanged = route.onPacket(arrivalRoute, packet);
         if (isRouteChanged || !source.equals(peerLeader) || packet.hasFlag(ChannelPacket.REWIND)) {
             peerLeader = source;
@@ -89,12 +94,17 @@ final class ChannelLink {
         isResponseDue |= packet.hasFlag(ChannelPacket.PROBE);
     }
 
-    boolean isCongestionReceived() {
-        return isCongestionReceived;
+    /** The peer repeats its mask in each period, so that of a peer that has stopped expires. */
+    long getReceivedCongestionMask(long nowNs) {
+        if (isMaskFresh) {
+            isMaskFresh = false;
+            maskExpiryNs = nowNs + 2 * DrainRate.PERIOD_NS;
+        }
+        return nowNs < maskExpiryNs ? receivedCongestionMask : 0;
     }
 
     boolean isCongested() {
-        return isCongestionReceived || sender.isCongested();
+        return sender.isCongested();
     }
 
     void onPresence(ChannelPacket packet) {
@@ -131,26 +141,23 @@ final class ChannelLink {
     }
 
     /** Sends what is due and returns the next deadline. */
-    long poll(long nowNs, boolean relaysCongestion) {
+    long poll(long nowNs, long congestionMask) {
         clocks.advanceTime(nowNs);
         // Most links of a busy leader have nothing to do in most polls. Both positions only grow, so their sum shows a
         // change.
         long positionSum = context.state().getSentPosition(peerGroup) + receiver.getCommittedPosition();
-        if (nowNs >= nextPollNs || positionSum != polledPositionSum || isCongestionChanged(relaysCongestion)) {
+        if (nowNs >= nextPollNs || positionSum != polledPositionSum || congestionMask != sentCongestionMask) {
             polledPositionSum = positionSum;
-            nextPollNs = runDueSteps(nowNs, relaysCongestion);
+            nextPollNs = runDueSteps(nowNs, congestionMask);
         }
         return nextPollNs;
     }
 
-    private boolean isCongestionChanged(boolean relaysCongestion) {
-        return isCongestionSent != (relaysCongestion || sender.isCongested());
-    }
-
-    private long runDueSteps(long nowNs, boolean relaysCongestion) {
+    private long runDueSteps(long nowNs, long congestionMask) {
         sender.updateResponsiveness(nowNs);
-        if (isCongestionChanged(relaysCongestion)) {
-            isCongestionSent = !isCongestionSent;
+        if (congestionMask != sentCongestionMask || (congestionMask != 0 && nowNs >= maskRepeatNs)) {
+            maskRepeatNs = nowNs + DrainRate.PERIOD_NS;
+            sentCongestionMask = congestionMask;
             isResponseDue = true;
         }
         isResponseDue |= route.updateInboundRoute(nowNs);
@@ -158,7 +165,6 @@ final class ChannelLink {
             broadcastPacket(0);
         }
         SilenceMonitor.Action action = silence.pollAction(nowNs);
-        isCongestionReceived &= action != SilenceMonitor.Action.SURVEY;
         if (action == SilenceMonitor.Action.PROBE_LEADER) {
             pendingFlags |= ChannelPacket.PROBE;
         } else if (action == SilenceMonitor.Action.REPORT_LOSS) {
@@ -171,6 +177,8 @@ final class ChannelLink {
         }
         isBroadcastDue = false;
         long deadlineNs = Math.min(sender.getMonitor().getDeadlineNs(), silence.getDeadlineNs());
+        deadlineNs = congestionMask != 0 ? Math.min(deadlineNs, maskRepeatNs) : deadlineNs;
+        deadlineNs = sender.isCongested() ? Math.min(deadlineNs, nowNs + DrainRate.PERIOD_NS) : deadlineNs;
         if (peerLeader == null) {
             return deadlineNs;
         }
@@ -245,12 +253,13 @@ final class ChannelLink {
     private boolean sendPacket(int node, int flags, int payloadLength) {
         ChannelPacket packet = context.packet();
         packet.putHeader(
-                isCongestionSent ? flags | ChannelPacket.CONGESTED : flags,
+                flags,
                 route.getInboundRoute(),
                 context.term(),
                 receiver.getCommittedPosition(),
                 sender.getNextPosition(),
                 sender.getAckPosition());
+        packet.putCongestionMask(sentCongestionMask);
         clocks.putTimes(packet);
         int length = ChannelPacket.HEADER_LENGTH + payloadLength;
         if (!context.network().send(node, packet.getBuffer(), 0, length)) {

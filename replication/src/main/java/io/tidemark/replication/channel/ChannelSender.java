@@ -40,8 +40,9 @@ final class ChannelSender {
         congestion = new CongestionMonitor(context.config(), ackPosition);
     }
 
+    /** An unresponsive peer is left to the state machine. */
     boolean isCongested() {
-        return congestion.isCongested();
+        return congestion.isCongested() && !monitor.isStalled();
     }
 
     /** A peer that is behind acknowledges without delay, so that its status follows its progress. */

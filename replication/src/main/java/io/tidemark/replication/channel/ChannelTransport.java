@@ -99,12 +99,12 @@ public final class ChannelTransport implements Network.Listener {
         opened[group] = true;
     }
 
-    /** Makes this group count as congested at all its peers while the channel from {@code group} to it is. */
+    /** Makes {@code group}, one of the last 64, count as congested at all peers while the channel to it is. */
     public void relayCongestion(int group) {
         relayedGroups.set(group);
     }
 
-    /** Returns the groups with a congested channel to or from this leader, as of the last {@link #poll}. Callers must not modify it. */
+    /** Returns the groups to which this leader, or a peer that relays it, has a congested channel, as of the last {@link #poll}. Callers must not modify it. */
     public BitSet getCongestedGroups() {
         return congestedGroups;
     }
@@ -137,16 +137,22 @@ public final class ChannelTransport implements Network.Listener {
             return Long.MAX_VALUE;
         }
         pollLoopback(leader);
-        boolean relaysCongestion = hasCongestionToRelay();
+        long relayedMask = computeRelayedMask();
+        long receivedMask = 0;
+        congestedGroups.clear();
         long deadlineNs = Long.MAX_VALUE;
         for (int group = 0; group < links.length; group++) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
                 ChannelLink link = getOrCreateLink(group, leader);
-                deadlineNs = Math.min(deadlineNs, link.poll(nowNs, relaysCongestion));
+                deadlineNs = Math.min(deadlineNs, link.poll(nowNs, relayedMask));
                 congestedGroups.set(group, link.isCongested());
+                receivedMask |= link.getReceivedCongestionMask(nowNs);
             }
         }
-        return deadlineNs;
+        for (; receivedMask != 0; receivedMask &= receivedMask - 1) {
+            congestedGroups.set(Math.max(0, links.length - 1 - Long.numberOfTrailingZeros(receivedMask)));
+        }
+        return relayedMask == computeRelayedMask() ? deadlineNs : nowNs;
     }
 
     /** Passes a command to the log of {@code group} with the next packet, at most once and outside the channel. */
@@ -238,14 +244,15 @@ public final class ChannelTransport implements Network.Listener {
         }
     }
 
-    private boolean hasCongestionToRelay() {
+    private long computeRelayedMask() {
+        long mask = 0;
         for (int group = relayedGroups.nextSetBit(0); group >= 0; group = relayedGroups.nextSetBit(group + 1)) {
             ChannelLink link = links[group];
-            if (link != null && link.isCongestionReceived()) {
-                return true;
+            if (link != null && link.isCongested()) {
+                mask |= 1L << (links.length - 1 - group);
             }
         }
-        return false;
+        return mask;
     }
 
     private boolean isInUse(int group, ChannelState state) {

@@ -189,8 +189,7 @@ final class AuthenticatedConnection implements Poller {
                 wrapFrame(new HeartbeatDecoder(), buffer, offset, length);
                 isStatusDue = true;
             }
-            case OpenSessionDecoder.TEMPLATE_ID ->
-                onOpenSession(LogonOptions.parse(wrapFrame(new OpenSessionDecoder(), buffer, offset, length)));
+            case OpenSessionDecoder.TEMPLATE_ID -> onOpenSession(LogonOptions.parse(buffer, offset, length));
             case DirectoryRequestDecoder.TEMPLATE_ID -> {
                 var request = wrapFrame(new DirectoryRequestDecoder(), buffer, offset, length);
                 pendingCallCount++;

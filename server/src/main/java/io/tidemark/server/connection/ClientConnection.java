@@ -60,7 +60,6 @@ public final class ClientConnection implements FrameHandler, Poller {
             return true;
         }
         long nowNs = clock.nanoTime();
-        int pendingBytes = registry.getPendingCommandBytes();
         try {
             isBlocked = !handleFrame(buffer, offset, length, nowNs);
         } catch (ProtocolViolationException e) {
@@ -70,7 +69,7 @@ public final class ClientConnection implements FrameHandler, Poller {
         if (!isBlocked || output.canSend()) {
             lastActiveNs = nowNs;
         }
-        progressCount += isBlocked && registry.getPendingCommandBytes() == pendingBytes ? 0 : 1;
+        progressCount += isBlocked ? 0 : 1;
         return !isBlocked;
     }
 
@@ -89,7 +88,7 @@ public final class ClientConnection implements FrameHandler, Poller {
         return isBlocked;
     }
 
-    /** Returns how often a frame has been handled, or a part of one submitted. */
+    /** Returns how often a frame has been handled. */
     public long getProgressCount() {
         return progressCount;
     }

@@ -104,10 +104,6 @@ public final class ClientRegistry implements Poller {
         return protocolErrorCount;
     }
 
-    int getPendingCommandBytes() {
-        return service.getReplica().getPendingCommandBytes();
-    }
-
     int getIdleTimeoutMs() {
         return idleTimeoutMs;
     }

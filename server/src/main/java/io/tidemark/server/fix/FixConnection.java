@@ -154,9 +154,16 @@ public final class FixConnection implements ConnectionListener {
         return sessionOutput.hasMessage();
     }
 
-    /** Returns when the rate limit admits the next message. */
-    long getDeadlineNs(long nowNs) {
-        return rateLimiter.getDeadlineNs(nowNs);
+    /** Submits the messages that wait for the window, and returns when to call again. */
+    long poll(long nowNs) {
+        closeIfRevoked();
+        return Math.min(
+                rateLimiter.getDeadlineNs(nowNs),
+                user == null ? Long.MAX_VALUE : user.gate().poll(nowNs));
+    }
+
+    long getQueuedByteCount() {
+        return user == null ? 0 : user.gate().getQueuedByteCount();
     }
 
     /** Ends the session, unless the acceptor has. The output stays to be written. */
@@ -270,7 +277,7 @@ public final class FixConnection implements ConnectionListener {
         int seqNumIndex = logon.findIndex(FIX44Tags.MsgSeqNum, 0);
         logonSeqNum = seqNumIndex < 0 ? 0 : Math.max(0, logon.parseNumber(seqNumIndex));
         Principal principal = Principal.createFor(holder);
-        return new Sender(holder, principal, service.openGate(principal));
+        return new Sender(holder, principal, service.openGate(principal, /* listener= */ null));
     }
 
     private void checkUsername(Sender sender, MessageFields logon) {
@@ -294,7 +301,8 @@ public final class FixConnection implements ConnectionListener {
         }
         parser.getFields().maskSecrets();
         int length = encodeInput(sender, parser.getFields().getLength());
-        if (!sender.gate().submitCommand(command, 0, length, REQUESTS_PER_MESSAGE)) {
+        if (!sender.gate()
+                .offerCommand(command, 0, length, REQUESTS_PER_MESSAGE, getFlags(parser.getFields()), nowNs)) {
             return false;
         }
         if (!hasSubmittedLogon) {
@@ -303,6 +311,16 @@ public final class FixConnection implements ConnectionListener {
         }
         rateLimiter.charge(REQUESTS_PER_MESSAGE, nowNs);
         return true;
+    }
+
+    private static int getFlags(MessageFields message) {
+        CharSequence type = message.findValue(FIX44Tags.MsgType);
+        return switch (type == null || type.length() != 1 ? FIX44MsgTypes.Reject : type.charAt(0)) {
+            case FIX44MsgTypes.NewOrderSingle -> CommandGate.ADDS_RISK;
+            case FIX44MsgTypes.OrderCancelReplaceRequest -> CommandGate.ADDS_RISK | CommandGate.REMOVES_RISK;
+            case FIX44MsgTypes.OrderCancelRequest, FIX44MsgTypes.OrderMassCancelRequest -> CommandGate.REMOVES_RISK;
+            default -> 0;
+        };
     }
 
     /** Fills {@link #command}, and returns its length. */

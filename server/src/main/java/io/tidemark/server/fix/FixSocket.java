@@ -25,6 +25,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     private final Transport transport;
     private final FixConnection connection;
     private InputBudget.@Nullable Reservation reservation;
+    private long bufferBytes;
     private boolean isReading = true;
     private boolean isWriteBlocked;
     private long closeTimeNs = NO_DEADLINE;
@@ -41,7 +42,8 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     void reserveMemory(InputBudget.Reservation newReservation, boolean hasTls) {
         reservation = newReservation;
         // The third buffer is the connection's command and header.
-        if (!newReservation.tryResize(3L * BUFFER_LENGTH + (hasTls ? InputBudget.TLS_BYTES : 0))) {
+        bufferBytes = 3L * BUFFER_LENGTH + (hasTls ? InputBudget.TLS_BYTES : 0);
+        if (!newReservation.tryResize(bufferBytes)) {
             close();
         }
     }
@@ -72,6 +74,10 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
         }
         try {
             boolean hasConsumedInput = readInput(nowNs);
+            long deadlineNs = connection.poll(nowNs);
+            if (reservation != null && !reservation.tryResize(bufferBytes + connection.getQueuedByteCount())) {
+                connection.onRefused(InputBudget.EXHAUSTION_MESSAGE);
+            }
             boolean hasMoreOutput = writeOutput(nowNs);
             isSelected = false;
             transport.setInterest(isReading, isWriteBlocked);
@@ -80,7 +86,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
                 return nowNs;
             }
             boolean hasWork = hasConsumedInput || hasMoreOutput || (isReading && transport.hasBufferedInput());
-            return hasWork ? nowNs : Math.min(closeTimeNs, connection.getDeadlineNs(nowNs));
+            return hasWork ? nowNs : Math.min(closeTimeNs, deadlineNs);
         } catch (IOException connectionLost) {
             close();
             return nowNs;

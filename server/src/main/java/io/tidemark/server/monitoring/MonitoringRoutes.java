@@ -120,6 +120,10 @@ public record MonitoringRoutes(
                 new Sample("log_applied_entries_total", counters.appliedEntryCount(), "Applied entries"),
                 new Sample("log_applied_bytes_total", counters.appliedByteCount(), "Bytes of applied entries"),
                 new Sample("log_pending_bytes", counters.pendingByteCount(), "Input that waits for an entry"),
+                new Sample(
+                        "waiting_requests",
+                        service instanceof GatewayService gateway ? gateway.getWaitingRequestCount() : 0,
+                        "Requests that wait for their windows"),
                 new Sample("snapshots_loaded_total", counters.loadedSnapshotCount(), "Snapshots loaded"));
     }
 
@@ -128,6 +132,10 @@ public record MonitoringRoutes(
         ChannelCounters counters = replica.getCounters().channels();
         return List.of(
                 new Sample("channel_backlog_bytes", replica.getChannelBacklogBytes(), "Unacknowledged messages"),
+                new Sample(
+                        "channels_congested",
+                        replica.getCongestedGroups().cardinality(),
+                        "Groups that get more than they can apply"),
                 new Sample("channel_data_packets_total", counters.getDataPacketCount(), "Packets with messages"),
                 new Sample("channel_control_packets_total", counters.getControlPacketCount(), "Other packets"),
                 new Sample("channel_duplicate_bytes_total", counters.getDuplicateByteCount(), "Duplicates dropped"));

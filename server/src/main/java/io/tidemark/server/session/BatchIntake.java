@@ -19,6 +19,7 @@ import io.tidemark.server.session.client.MessageShape;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.LongArrayQueue;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -55,7 +56,7 @@ final class BatchIntake {
     private final RateLimiter rateLimiter;
     private final RequestBatchDecoder batch = new RequestBatchDecoder();
     private final RequestBatchEncoder loggedBatch = new RequestBatchEncoder();
-    private final UnsafeBuffer trimmed = new UnsafeBuffer();
+    private final ExpandableArrayBuffer command = new ExpandableArrayBuffer();
     private final RequestResultEncoder result = new RequestResultEncoder();
 
     // Both hold pairs of a request id and a reason.
@@ -68,19 +69,20 @@ final class BatchIntake {
     private long firstUnappliedId;
     private long firstUnsubmittedId;
 
-    // The part of the current frame that earlier offers have taken.
-    private int consumedLength;
-    private long consumedRequestCount;
-
     /** {@code nextRequestIdSource} returns the client's first request id that the state machine has not applied. */
-    BatchIntake(RoleService service, Client client, LongSupplier nextRequestIdSource, RequestChecker checker) {
+    BatchIntake(
+            RoleService service,
+            Client client,
+            CommandGate gate,
+            LongSupplier nextRequestIdSource,
+            RequestChecker checker) {
+        this.gate = gate;
         this.service = service;
         this.nextRequestIdSource = nextRequestIdSource;
         this.checker = checker;
         clientId = client.options().clientId();
         member = client.identity().getUserId();
         output = client.output();
-        gate = service.openGate(client.identity().getPrimaryPrincipal());
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
         firstUnappliedId = nextRequestIdSource.getAsLong();
         firstUnsubmittedId = firstUnappliedId;
@@ -93,7 +95,7 @@ final class BatchIntake {
 
     /** Returns false if the same frame must be offered again later. A part of it may have been submitted. */
     boolean offerBatch(UnsafeBuffer buffer, int offset, int length, long nowNs) throws ProtocolViolationException {
-        long firstRequestId = checkHeader(buffer, offset, length) + consumedRequestCount;
+        long firstRequestId = checkHeader(buffer, offset, length);
         if (!rateLimiter.isAvailable(nowNs) || !gate.requestAdmission(nowNs)) {
             return false;
         }
@@ -102,11 +104,9 @@ final class BatchIntake {
         long requestId = firstRequestId;
         batchResults.clear();
         long appliedEndId = nextRequestIdSource.getAsLong();
-        long requestLimit = gate.getRequestLimit();
-        int requestsOffset = offset + Messages.getFixedLength(buffer, offset);
-        int next = requestsOffset + consumedLength;
-        for (;
-                next < frameEnd && requestId - firstUnsubmittedId < requestLimit;
+        // Nothing of a malformed frame may apply, so all requests are checked before the first is submitted.
+        for (int next = offset + Messages.getFixedLength(buffer, offset);
+                next < frameEnd;
                 next += Messages.getFixedLength(buffer, next)) {
             Reason refusal = checker.checkRequest(buffer, next, frameEnd - next);
             Reason reason = requestId < appliedEndId ? findEarlierResult(requestId, refusal) : null;
@@ -118,27 +118,17 @@ final class BatchIntake {
                 firstNewOffset = next;
             }
         }
-        // Nothing of a malformed frame may apply, so its first part waits for the check of the rest.
-        for (int rest = next; consumedLength == 0 && rest < frameEnd; rest += Messages.getFixedLength(buffer, rest)) {
-            checker.checkRequest(buffer, rest, frameEnd - rest);
-        }
-        if (firstNewOffset < frameEnd) {
-            if (!submitRequests(buffer, offset, firstNewOffset, next, (int) (requestId - firstUnsubmittedId))) {
-                return false;
-            }
-            firstUnsubmittedId = requestId;
+        if (!submitRequests(buffer, firstNewOffset, frameEnd, nowNs)) {
+            return false;
         }
         rateLimiter.charge(requestId - firstRequestId, nowNs);
         for (int i = 0; i < batchResults.size(); i++) {
             unsentResults.addLong(batchResults.getLong(i));
         }
-        boolean isComplete = next >= frameEnd;
-        consumedLength = isComplete ? 0 : next - requestsOffset;
-        consumedRequestCount = isComplete ? 0 : consumedRequestCount + requestId - firstRequestId;
-        return isComplete;
+        return true;
     }
 
-    /** Accounts for newly applied requests, and returns when the rate limit next admits a batch. */
+    /** Accounts for newly applied requests, and returns when to call again. */
     long poll(long nowNs) {
         if (firstUnappliedId < firstUnsubmittedId) {
             // An id below firstUnappliedId means that the group has evicted the client and drops its requests.
@@ -151,7 +141,7 @@ final class BatchIntake {
         while (!unsentResults.isEmpty() && unsentResults.peekLong() < firstUnappliedId && output.canSend()) {
             sendResult(unsentResults.removeLong(), Reason.get((short) unsentResults.removeLong()));
         }
-        return rateLimiter.getDeadlineNs(nowNs);
+        return Math.min(gate.poll(nowNs), rateLimiter.getDeadlineNs(nowNs));
     }
 
     /** Sends the result of a committed request, if it is this client's. */
@@ -213,18 +203,25 @@ final class BatchIntake {
     }
 
     /** Submits the requests from {@code firstNewOffset} on, so that retransmissions take no space in the log. */
-    private boolean submitRequests(
-            UnsafeBuffer buffer, int offset, int firstNewOffset, int endOffset, int requestCount) {
-        if (firstNewOffset == offset + HEADER_LENGTH) {
-            Messages.wrapEncoder(loggedBatch, buffer, offset).member(member);
-            return gate.submitCommand(buffer, offset, endOffset - offset, requestCount);
+    private boolean submitRequests(UnsafeBuffer buffer, int firstNewOffset, int frameEnd, long nowNs) {
+        int end = firstNewOffset;
+        for (int start = end; start < frameEnd; start = end) {
+            int requestCount = 0;
+            int flags = 0;
+            for (; end < frameEnd && requestCount < CommandGate.MAX_BATCH_REQUEST_COUNT; requestCount++) {
+                flags |= CommandGate.getFlags(Messages.getTemplateId(buffer, end));
+                end += Messages.getFixedLength(buffer, end);
+            }
+            Messages.wrapEncoder(loggedBatch, command, 0)
+                    .clientId(clientId)
+                    .firstRequestId(firstUnsubmittedId)
+                    .member(member);
+            command.putBytes(HEADER_LENGTH, buffer, start, end - start);
+            if (!gate.offerCommand(command, 0, HEADER_LENGTH + end - start, requestCount, flags, nowNs)) {
+                return false;
+            }
+            firstUnsubmittedId += requestCount;
         }
-        trimmed.wrap(new byte[HEADER_LENGTH + endOffset - firstNewOffset]);
-        Messages.wrapEncoder(loggedBatch, trimmed, 0)
-                .clientId(clientId)
-                .firstRequestId(firstUnsubmittedId)
-                .member(member);
-        trimmed.putBytes(HEADER_LENGTH, buffer, firstNewOffset, endOffset - firstNewOffset);
-        return gate.submitCommand(trimmed, 0, trimmed.capacity(), requestCount);
+        return true;
     }
 }

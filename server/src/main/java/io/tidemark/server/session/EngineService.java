@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class EngineService extends RoleService {
 
     /** Version 1 ends before {@code allowOutsideLimits}. */
-    private static final MessageShape SET_MARK =
-            new MessageShape(new SetMarkDecoder(), SetMarkDecoder.allowOutsideLimitsEncodingOffset());
+    private static final MessageShape SET_MARK = new MessageShape(
+            new SetMarkDecoder(),
+            SetMarkDecoder.allowOutsideLimitsEncodingOffset(),
+            SetMarkDecoder.allowOutsideLimitsSinceVersion());
 
     private final Replica<Engine> replica;
 
@@ -70,10 +72,9 @@ final class EngineService extends RoleService {
         return replica.getStateMachine().findResult(clientId, requestId);
     }
 
-    @Override
-    public CommandGate openGate(Principal sender) {
+    private CommandGate openGate(Principal sender) {
         byte[] actor = Messages.encode(new LoggedActorEncoder(), command -> command.actor(sender.name()));
-        return (buffer, offset, length, requestCount) ->
+        return (buffer, offset, length, requestCount, flags, nowNs) ->
                 replica.submit(new UnsafeBuffer(actor), 0, actor.length) && replica.submit(buffer, offset, length);
     }
 
@@ -93,7 +94,12 @@ final class EngineService extends RoleService {
 
         MarkSession(Client client) {
             clientId = client.options().clientId();
-            intake = new BatchIntake(EngineService.this, client, this::getNextRequestId, EngineService.this::checkMark);
+            intake = new BatchIntake(
+                    EngineService.this,
+                    client,
+                    openGate(client.identity().getPrimaryPrincipal()),
+                    this::getNextRequestId,
+                    EngineService.this::checkMark);
         }
 
         @Override

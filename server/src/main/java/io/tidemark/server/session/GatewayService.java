@@ -27,6 +27,7 @@ import io.tidemark.server.loop.LatencyHistogram;
 import io.tidemark.server.loop.Worker;
 import io.tidemark.server.session.admission.AdmissionControl;
 import io.tidemark.server.session.admission.CommandGate;
+import io.tidemark.server.session.admission.WindowListener;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import io.tidemark.server.session.client.Session;
@@ -86,8 +87,7 @@ public final class GatewayService extends RoleService {
                 replica,
                 user -> getGateway().hasShedRecently(getReferenceData().findMember(user.name())),
                 getGroup(),
-                context.layout().gatewayCount(),
-                context.tuning());
+                context.tuning().getInt(Setting.MAX_REQUESTS_IN_FLIGHT));
     }
 
     @Override
@@ -116,9 +116,13 @@ public final class GatewayService extends RoleService {
         return getGateway().isReady();
     }
 
-    @Override
-    public CommandGate openGate(Principal sender) {
-        return admissionControl.openGate(sender);
+    /** Returns the gate of a new connection of {@code sender}. {@code listener} is null for a client that knows no window. */
+    public CommandGate openGate(Principal sender, @Nullable WindowListener listener) {
+        return admissionControl.openGate(sender, listener, getNowNs());
+    }
+
+    public long getWaitingRequestCount() {
+        return admissionControl.getWaitingRequestCount();
     }
 
     public LatencyHistogram getAcceptLatency() {

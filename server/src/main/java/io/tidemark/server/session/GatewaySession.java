@@ -1,23 +1,32 @@
 package io.tidemark.server.session;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.user.Permission;
 import io.tidemark.protocol.wire.ErrorCode;
+import io.tidemark.protocol.wire.OrderWindowEncoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.server.events.EarlierClientSink;
 import io.tidemark.server.events.EventStream;
+import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import io.tidemark.server.session.client.Session;
+import java.util.BitSet;
 import java.util.function.LongPredicate;
+import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A client's order requests to a gateway, and the events of its members. */
 final class GatewaySession implements Session {
     private final GatewayService service;
     private final Client client;
+    private final CommandGate gate;
     private final BatchIntake intake;
+    private final OrderWindowEncoder window = new OrderWindowEncoder();
+    private final ExpandableArrayBuffer windowBuffer = new ExpandableArrayBuffer();
+    private final long firstRequestId;
     private final AcceptLatencyRecorder latencyRecorder;
     private final EventStream.Subscription events;
 
@@ -30,9 +39,14 @@ final class GatewaySession implements Session {
         this.service = service;
         this.client = client;
         long clientId = client.options().clientId();
+        firstRequestId = service.getGateway().getNextRequestId(clientId);
+        gate = service.openGate(
+                client.identity().getPrimaryPrincipal(),
+                client.options().usesWindow() && canTrade() ? this::sendWindow : null);
         intake = new BatchIntake(
                 service,
                 client,
+                gate,
                 () -> service.getGateway().getNextRequestId(clientId),
                 new OrderChecker(service, client.identity()));
         latencyRecorder = new AcceptLatencyRecorder(service.getAcceptLatency(), intake.getFirstUnsubmittedId());
@@ -90,7 +104,7 @@ final class GatewaySession implements Session {
 
     @Override
     public long getQueuedByteCount() {
-        return events.getQueuedByteCount();
+        return events.getQueuedByteCount() + gate.getQueuedByteCount();
     }
 
     @Override
@@ -106,6 +120,16 @@ final class GatewaySession implements Session {
             service.reportDisconnected(
                     client.options().clientId(), client.identity().getUserId(), /* hasSession= */ false);
         }
+    }
+
+    private boolean sendWindow(long endRequestCount, BitSet closedGroups) {
+        var rows = Messages.wrapEncoder(window, windowBuffer, 0)
+                .endRequestId(firstRequestId + endRequestCount)
+                .closedGroupsCount(closedGroups.cardinality());
+        for (int group = closedGroups.nextSetBit(0); group >= 0; group = closedGroups.nextSetBit(group + 1)) {
+            rows.next().group(group);
+        }
+        return client.output().send(windowBuffer, 0, Messages.HEADER_LENGTH + window.encodedLength());
     }
 
     private boolean cancelsOnDisconnect() {

@@ -24,7 +24,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class OrderChecker implements BatchIntake.RequestChecker {
     private static final MessageShape NEW_ORDER = new MessageShape(new NewOrderDecoder());
     private static final MessageShape CANCEL = new MessageShape(new CancelOrderDecoder());
-    private static final MessageShape REPLACE = new MessageShape(new ReplaceOrderDecoder());
+    private static final MessageShape REPLACE = new MessageShape(
+            new ReplaceOrderDecoder(),
+            ReplaceOrderDecoder.reduceOnlyEncodingOffset(),
+            ReplaceOrderDecoder.reduceOnlySinceVersion());
 
     private final RoleService service;
     private final Identity identity;

@@ -9,7 +9,6 @@ import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.GrowthLimit;
 import io.tidemark.protocol.admin.LedgerRequest;
-import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.LogReplayer;
@@ -20,7 +19,6 @@ import io.tidemark.server.archive.Archiver;
 import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.server.events.ReplayerCache;
 import io.tidemark.server.loop.Worker;
-import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import io.tidemark.server.session.client.Session;
@@ -137,11 +135,6 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
 
     final void addExtension(ReplicaExtension extension) {
         extensions.addExtension(extension);
-    }
-
-    /** Returns the gate of a new connection of {@code sender}. */
-    public CommandGate openGate(Principal sender) {
-        return (buffer, offset, length, requestCount) -> getReplica().submit(buffer, offset, length);
     }
 
     /** Returns the recent result of an applied request that has no account event, or null. */

@@ -49,7 +49,7 @@ public record ServiceContext(
                 replica.openChannel(group);
             }
             // A shard's load comes from the engines, which cannot refuse a fill. Only the gateways can reduce it.
-            if (layout.getRole(getGroup()) == Role.LEDGER && layout.getRole(group) == Role.ENGINE) {
+            if (layout.getRole(getGroup()) == Role.ENGINE && layout.getRole(group) == Role.LEDGER) {
                 replica.relayCongestion(group);
             }
         }

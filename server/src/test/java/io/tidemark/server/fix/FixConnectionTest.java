@@ -67,7 +67,9 @@ class FixConnectionTest {
         /** Returns false on back pressure. */
         boolean sendText(String text) {
             input.compact().put(text.replace('|', '\1').getBytes(ISO_8859_1)).flip();
-            return connection.readMessages(input, servers.getTimeNs());
+            boolean hasReadAll = connection.readMessages(input, servers.getTimeNs());
+            connection.poll(servers.getTimeNs());
+            return hasReadAll && connection.getQueuedByteCount() == 0;
         }
 
         List<String> exchangeText(String text) {

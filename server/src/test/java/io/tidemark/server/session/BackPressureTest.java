@@ -71,7 +71,7 @@ class BackPressureTest {
 
     @Test
     void floodOverManyConnectionsPutsOneWindowAheadOfAnotherMember() throws IOException {
-        var servers = new SimulatedServers(directory, Map.of("max_shared_requests_in_flight", "200"));
+        var servers = new SimulatedServers(directory, Map.of("max_requests_in_flight", "200"));
         TestClient monitor = servers.openSession(GATEWAY, "monitor");
         TestClient beta = servers.openSession(GATEWAY, "BETA");
         beta.sendOrders(BETA_ACCOUNT, 1);
@@ -86,7 +86,7 @@ class BackPressureTest {
         beta.sendOrders(BETA_ACCOUNT, 1);
         Event response = beta.awaitEvents(2).get(1);
 
-        assertThat(flooders).anyMatch(TestClient::hasUnreadRequests);
+        assertThat(monitor.events).hasSizeLessThan(2_000);
         assertThat(monitor.awaitEvents(16_002).indexOf(response) - eventCountAtSend)
                 .isBetween(0, 200);
     }

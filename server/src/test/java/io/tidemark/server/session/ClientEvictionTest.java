@@ -4,6 +4,7 @@ import static io.tidemark.server.session.SimulatedServers.ALPHA_ACCOUNT;
 import static io.tidemark.server.session.SimulatedServers.GATEWAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.wire.ErrorCode;
@@ -14,6 +15,7 @@ import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -114,9 +116,15 @@ class ClientEvictionTest {
 
     private TestClient openSession(long clientId, long resumePosition, int schemaVersion) {
         byte[] frame = TestFrames.encodeOpenSession(clientId, session -> session.resumePosition(resumePosition));
-        new MessageHeaderEncoder().wrap(new UnsafeBuffer(frame), 0).version(schemaVersion);
+        int blockLength = schemaVersion < OpenSessionDecoder.usesWindowSinceVersion()
+                ? OpenSessionDecoder.usesWindowEncodingOffset()
+                : OpenSessionDecoder.BLOCK_LENGTH;
+        new MessageHeaderEncoder()
+                .wrap(new UnsafeBuffer(frame), 0)
+                .version(schemaVersion)
+                .blockLength(blockLength);
         TestClient connection = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA");
-        connection.send(frame);
+        connection.send(Arrays.copyOf(frame, Messages.HEADER_LENGTH + blockLength));
         return connection;
     }
 

@@ -246,7 +246,7 @@ public final class SimulatedServers {
         return client;
     }
 
-    TestClient logOn(int node, String... names) {
+    public TestClient logOn(int node, String... names) {
         TestClient client = connect(node);
         client.send(TestFrames.encodeLogon(
                 SessionProtocol.VERSION, Stream.of(names).map(this::getToken).toArray(String[]::new)));

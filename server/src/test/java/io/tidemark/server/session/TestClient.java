@@ -29,7 +29,7 @@ import org.agrona.sbe.MessageDecoderFlyweight;
 public final class TestClient implements FrameSink {
     public record Event(int account, long sequence, long orderId, EventType type, Reason reason) {}
 
-    final long clientId;
+    public final long clientId;
     final ClientConnection connection;
     public final List<Event> events = new ArrayList<>();
     public final Queue<UnsafeBuffer> receivedFrames = new ArrayDeque<>();
@@ -67,14 +67,14 @@ public final class TestClient implements FrameSink {
         lastOrderId += count;
     }
 
-    TestClient openSession(Consumer<OpenSessionEncoder> overrides) {
+    public TestClient openSession(Consumer<OpenSessionEncoder> overrides) {
         send(TestFrames.encodeOpenSession(clientId, overrides));
         nextPosition = awaitFrame(new SessionOpenedDecoder()).nextPosition();
         return this;
     }
 
     /** Discards the frames before the next one of the decoder's type. */
-    <D extends MessageDecoderFlyweight> D awaitFrame(D decoder) {
+    public <D extends MessageDecoderFlyweight> D awaitFrame(D decoder) {
         servers.runUntil(() -> {
             while (!receivedFrames.isEmpty()
                     && Messages.getTemplateId(receivedFrames.element(), 0) != decoder.sbeTemplateId()) {

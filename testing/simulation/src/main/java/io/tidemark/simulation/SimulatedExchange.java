@@ -37,8 +37,11 @@ import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.server.archive.ArchiveConfig;
 import io.tidemark.server.archive.Archiver;
+import io.tidemark.server.config.tuning.Setting;
 import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.server.session.admission.AdmissionControl;
+import io.tidemark.server.session.admission.CommandGate;
+import io.tidemark.server.session.admission.WindowListener;
 import io.tidemark.workload.tape.Tape;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -135,7 +138,13 @@ public final class SimulatedExchange {
     }
 
     public Call sendRequest(SimulatedRequest request) {
-        return sessions.get(request.getGroup(getReferenceData(), layout)).sendRequest(request);
+        return sessions.get(request.getGroup(getReferenceData(), layout))
+                .sendRequest(request, getReferenceData(), layout);
+    }
+
+    /** Makes the gateways' clients keep to their windows, as the client library does. It must precede their first requests. */
+    public void enableWindows(int burstCount) {
+        sessions.subList(0, layout.gatewayCount()).forEach(session -> session.enableWindow(burstCount));
     }
 
     public void replaceClientId(int gateway) {
@@ -329,20 +338,22 @@ public final class SimulatedExchange {
                 cluster,
                 latencyNs,
                 events::add,
-                leader -> role == Role.GATEWAY
-                        ? new AdmissionControl(
-                                        leader,
-                                        user -> IntStream.range(
-                                                        0,
-                                                        getGateway(group)
-                                                                .getReferenceData()
-                                                                .getMemberCount())
-                                                .anyMatch(getGateway(group)::hasShedRecently),
-                                        group,
-                                        layout.gatewayCount(),
-                                        tuning)
-                                .openGate(new Principal("simulated", UserRole.MEMBER))
-                        : (buffer, offset, length, requestCount) -> leader.submit(buffer, offset, length));
+                (leader, listener) -> role == Role.GATEWAY
+                        ? openGate(leader, group, listener)
+                        : (buffer, offset, length, requestCount, flags, nowNs) ->
+                                leader.submit(buffer, offset, length));
+    }
+
+    private CommandGate openGate(Replica<?> leader, int gateway, @Nullable WindowListener listener) {
+        boolean hasShedRecently = IntStream.range(
+                        0, getGateway(gateway).getReferenceData().getMemberCount())
+                .anyMatch(getGateway(gateway)::hasShedRecently);
+        return new AdmissionControl(
+                        leader, user -> hasShedRecently, gateway, tuning.getInt(Setting.MAX_REQUESTS_IN_FLIGHT))
+                .openGate(
+                        new Principal("simulated", UserRole.MEMBER),
+                        listener,
+                        cluster.getScheduler().nanoTime());
     }
 
     private GroupMonitor createMonitor(int group) {
@@ -378,9 +389,8 @@ public final class SimulatedExchange {
                     environment);
             replica.setExtension(archiver);
             archiversByNode.put(node, archiver);
-            for (int engine = 0; engine < layout.engineCount(); engine++) {
-                replica.relayCongestion(layout.getEngineGroup(engine));
-            }
+        } else if (layout.getRole(group) == Role.ENGINE) {
+            IntStream.range(0, config.shardCount()).map(layout::getShardGroup).forEach(replica::relayCongestion);
         }
         return replica;
     }

@@ -3,7 +3,10 @@ package io.tidemark.simulation;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.client.flow.GrantedWindow;
+import io.tidemark.client.flow.OrderBacklog;
 import io.tidemark.gateway.Gateway;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
@@ -12,19 +15,25 @@ import io.tidemark.protocol.wire.ClientConnectedEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.server.session.admission.CommandGate;
+import io.tidemark.server.session.admission.WindowListener;
 import io.tidemark.workload.history.HistoryType;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.LongArrayList;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A client's session with one group, in place of the client library and the server's sockets. It submits requests to
@@ -35,18 +44,22 @@ final class SimulatedSession implements OutputListener {
     /** This many answered requests are sent again too, as if their responses had been lost. */
     private static final int REDUNDANT_RETRANSMISSION_COUNT = 8;
 
-    private static final int MAX_BATCH_REQUEST_COUNT = 100;
-
     private final int group;
     private final boolean isLedger;
     private final SimulatedCluster<StateMachine> cluster;
     private final long latencyNs;
     private final Consumer<AuditedEvent> eventListener;
-    private final Function<Replica<?>, CommandGate> gateFactory;
+    private final BiFunction<Replica<?>, @Nullable WindowListener, CommandGate> gateFactory;
     private final List<Call> calls = new ArrayList<>();
+    private final LongArrayList sendTimesNs = new LongArrayList();
 
     /** The path into the log of the current leader. */
-    private CommandGate gate = (buffer, offset, length, requestCount) -> false;
+    private CommandGate gate = (buffer, offset, length, requestCount, flags, nowNs) -> false;
+
+    private final GrantedWindow window = new GrantedWindow(calls::size, () -> this.firstUnansweredIndex);
+
+    /** Null for a client that knows no window. */
+    private @Nullable OrderBacklog backlog;
 
     private long clientId;
     private int appliedCount;
@@ -64,7 +77,7 @@ final class SimulatedSession implements OutputListener {
             SimulatedCluster<StateMachine> cluster,
             long latencyNs,
             Consumer<AuditedEvent> eventListener,
-            Function<Replica<?>, CommandGate> gateFactory) {
+            BiFunction<Replica<?>, @Nullable WindowListener, CommandGate> gateFactory) {
         this.gateFactory = gateFactory;
         this.group = group;
         this.cluster = cluster;
@@ -74,16 +87,47 @@ final class SimulatedSession implements OutputListener {
         clientId = (group + 1L) << 32;
     }
 
-    Call sendRequest(SimulatedRequest request) {
+    void enableWindow(int burstCount) {
+        backlog = new OrderBacklog(window, burstCount, /* timeoutNs= */ Long.MAX_VALUE);
+    }
+
+    Call sendRequest(SimulatedRequest request, ReferenceData referenceData, GroupLayout layout) {
         var call = new Call(request, cluster.getScheduler().nanoTime());
+        if (backlog != null && request instanceof SimulatedRequest.OrderRequest order) {
+            BackloggedRequest.addRequest(
+                    backlog,
+                    order,
+                    referenceData,
+                    layout,
+                    call.getSendTimeNs(),
+                    () -> sendCall(call),
+                    () -> respondToCall(call, Reason.OVERLOADED));
+            pollBacklog();
+        } else {
+            sendCall(call);
+        }
+        return call;
+    }
+
+    private void pollBacklog() {
+        if (backlog != null) {
+            backlog.poll(cluster.getScheduler().nanoTime(), () -> true);
+            if (backlog.isPaced()) {
+                scheduleRetry();
+            }
+        }
+    }
+
+    private void sendCall(Call call) {
         calls.add(call);
+        sendTimesNs.addLong(cluster.getScheduler().nanoTime());
         cluster.getScheduler().schedule(latencyNs, () -> {
             // Requests that are sent at the same time share a batch.
-            if (++arrivedCount == calls.size() || calls.get(arrivedCount).getSendTimeNs() > call.getSendTimeNs()) {
+            if (++arrivedCount == calls.size()
+                    || sendTimesNs.getLong(arrivedCount) > sendTimesNs.getLong(arrivedCount - 1)) {
                 submitRequests();
             }
         });
-        return call;
     }
 
     /** Continues as another client, which does not own the earlier orders. Every request must have its response. */
@@ -93,6 +137,7 @@ final class SimulatedSession implements OutputListener {
         }
         clientId += calls.size();
         calls.clear();
+        sendTimesNs.clear();
         appliedCount = 0;
         arrivedCount = 0;
         submittedCount = 0;
@@ -110,7 +155,7 @@ final class SimulatedSession implements OutputListener {
     }
 
     boolean isIdle() {
-        return firstUnansweredIndex == calls.size();
+        return firstUnansweredIndex == calls.size() && (backlog == null || backlog.getRequestCount() == 0);
     }
 
     List<Call> listUnansweredCalls() {
@@ -125,6 +170,7 @@ final class SimulatedSession implements OutputListener {
             isRetryScheduled = true;
             cluster.getScheduler().schedule(RETRY_DELAY_NS, () -> {
                 isRetryScheduled = false;
+                pollBacklog();
                 submitRequests();
             });
         }
@@ -137,7 +183,7 @@ final class SimulatedSession implements OutputListener {
             gate.onApplied(endCount - appliedCount, cluster.getScheduler().nanoTime());
             appliedCount = endCount;
         }
-        if (submittedCount < arrivedCount) {
+        if (submittedCount < arrivedCount || gate.getQueuedByteCount() > 0 || backlog != null) {
             cluster.getScheduler().schedule(0, this::submitRequests);
         }
     }
@@ -147,7 +193,8 @@ final class SimulatedSession implements OutputListener {
             throw Invariant.createViolation("a request is answered once: " + call + ", then " + reason);
         }
         call.setResponse(reason, cluster.getScheduler().nanoTime());
-        while (!isIdle() && calls.get(firstUnansweredIndex).isAnswered()) {
+        while (firstUnansweredIndex < calls.size()
+                && calls.get(firstUnansweredIndex).isAnswered()) {
             firstUnansweredIndex++;
         }
     }
@@ -196,26 +243,44 @@ final class SimulatedSession implements OutputListener {
             isConnectionReported = false;
             submittedCount = Math.max(0, firstUnansweredIndex - REDUNDANT_RETRANSMISSION_COUNT);
             appliedCount = submittedCount;
-            gate = gateFactory.apply(leader.getReplica());
+            int firstIndex = submittedCount;
+            gate = gateFactory.apply(
+                    leader.getReplica(),
+                    backlog == null
+                            ? null
+                            : (endCount, closedGroups) -> sendWindow(firstIndex + endCount, closedGroups));
         }
         if (cancelsOnDisconnect && !isConnectionReported) {
             byte[] command = Messages.encode(new ClientConnectedEncoder(), connected -> connected.clientId(clientId));
             isConnectionReported = leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length);
         }
-        while (submittedCount < arrivedCount) {
-            boolean isAdmitted = gate.requestAdmission(cluster.getScheduler().nanoTime());
-            long maxCount = Math.min(isLedger ? 1 : MAX_BATCH_REQUEST_COUNT, gate.getRequestLimit());
-            int requestCount = (int) Math.min(maxCount, arrivedCount - submittedCount);
-            if (!isAdmitted || !submitCommand(requestCount)) {
-                scheduleRetry();
+        long nowNs = cluster.getScheduler().nanoTime();
+        while (submittedCount < arrivedCount && gate.requestAdmission(nowNs)) {
+            int requestCount =
+                    Math.min(isLedger ? 1 : CommandGate.MAX_BATCH_REQUEST_COUNT, arrivedCount - submittedCount);
+            if (!submitCommand(requestCount, nowNs)) {
                 break;
             }
             submittedCount += requestCount;
         }
+        if (gate.poll(nowNs) != Long.MAX_VALUE || submittedCount < arrivedCount) {
+            scheduleRetry();
+        }
         leader.wakeUp();
     }
 
-    private boolean submitCommand(int requestCount) {
+    private boolean sendWindow(long endIndex, BitSet closedGroups) {
+        int[] groups = closedGroups.stream().toArray();
+        cluster.getScheduler().schedule(latencyNs, () -> {
+            window.setEndRequestId(endIndex);
+            Arrays.stream(groups).forEach(window::closeGroup);
+            pollBacklog();
+        });
+        return true;
+    }
+
+    private boolean submitCommand(int requestCount, long nowNs) {
+        int flags = 0;
         var command = new ByteArrayOutputStream();
         if (!isLedger) {
             command.writeBytes(Messages.encode(
@@ -223,8 +288,11 @@ final class SimulatedSession implements OutputListener {
                     batch -> batch.clientId(clientId).firstRequestId(clientId + submittedCount)));
         }
         for (Call call : calls.subList(submittedCount, submittedCount + requestCount)) {
-            command.writeBytes(call.getRequest().encodeMessage());
+            byte[] message = call.getRequest().encodeMessage();
+            flags |= CommandGate.getFlags(Messages.getTemplateId(new UnsafeBuffer(message), 0));
+            command.writeBytes(message);
         }
-        return gate.submitCommand(new UnsafeBuffer(command.toByteArray()), 0, command.size(), requestCount);
+        return gate.offerCommand(
+                new UnsafeBuffer(command.toByteArray()), 0, command.size(), requestCount, flags, nowNs);
     }
 }

@@ -127,8 +127,12 @@ public final class Verifier {
         }
     }
 
+    /** The client responds itself to a request that its window refuses, and to the later requests of such an order. */
     private boolean isAccountEvent(CsvRow row) {
-        return exchange.accounts.containsKey(row.getText("account"));
+        boolean isRefusedByClient = row.hasText("sequence", "")
+                && row.getText("type").endsWith("rejected")
+                && (row.hasText("reason", "overloaded") || row.hasText("reason", "unknown_order"));
+        return !isRefusedByClient && exchange.accounts.containsKey(row.getText("account"));
     }
 
     private void addReceivedRow(CsvRow row, CsvRow request) {

@@ -1,76 +1,75 @@
 package io.tidemark.replication.channel.monitor;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
+import io.tidemark.protocol.flow.DrainRate;
 import io.tidemark.replication.channel.packet.ChannelConfig;
 
-/** Decides whether a channel's receiver runs, but gets more than it can apply. {@code journal/overload.md} explains the constants. */
+/**
+ * Decides whether a channel's receiver gets more than it can apply: whether the unacknowledged bytes exceed what it drains in one and a
+ * half periods. While the receiver is silent, that limit grows at twice its previous rate, so the usual traffic passes a stall or a failover.
+ */
 public final class CongestionMonitor {
-    private static final long MAX_DELAY_NS = MILLISECONDS.toNanos(200);
-    private static final int MIN_LIMIT_BYTES = 4096;
+    private static final double PERIOD_COUNT = 1.5;
 
-    /** A backlog may exceed its limit for this long, unless the channel has been congested within {@link #MEMORY_NS}. */
-    private static final long BURST_DURATION_NS = MILLISECONDS.toNanos(50);
+    private static final double STALL_RATE_FACTOR = 2;
 
-    private static final long MEMORY_NS = MILLISECONDS.toNanos(1_000);
-
-    /** After a stall or a failover, the backlog is congestion only if it grows further by this factor. */
-    private static final double CATCH_UP_FACTOR = 1.25;
-
-    private static final long NEVER = Long.MIN_VALUE / 2;
+    /** The room of a stall shrinks by this part of the drained bytes, which is slower than a backlog does below 87% of the capacity. */
+    private static final int STALL_DECAY_DIVISOR = 8;
 
     private final DrainRate drainRate = new DrainRate();
-    private final long stallTimeoutNs;
+    private final int minCongestedBytes;
     private long lastAckPosition;
-    private long catchUpLimit;
-    private long excessStartNs = NEVER;
-    private long lastCongestedNs = NEVER;
-    private boolean isCongested;
-    private boolean isAckUrgent;
+    private long silenceStartNs;
+    private long length;
+
+    // The room of the earlier stalls, and that of the current silence.
+    private long stallBytes;
+    private long silenceBytes;
+
+    // Since the backlog was last short.
+    private long peakLength;
+    private boolean wasCongested;
+
+    /** A silence is a stall if the receiver has kept up before it, or has applied half of the backlog of an earlier stall. */
+    private boolean isSilenceAStall = true;
 
     public CongestionMonitor(ChannelConfig config, long ackPosition) {
-        stallTimeoutNs = config.stallTimeoutNs();
+        minCongestedBytes = config.minCongestedBytes();
         lastAckPosition = ackPosition;
     }
 
     public void update(long ackPosition, long endPosition, long nowNs) {
-        boolean wasCongested = nowNs - lastCongestedNs < MEMORY_NS;
+        silenceStartNs = length == 0 ? nowNs : silenceStartNs;
+        long stallNs = isSilenceAStall ? Math.max(0, nowNs - silenceStartNs - DrainRate.PERIOD_NS) : 0;
+        silenceBytes = (long) (STALL_RATE_FACTOR * drainRate.getAmountPerPeriod() * stallNs / DrainRate.PERIOD_NS);
+        length = endPosition - ackPosition;
+        peakLength = Math.max(peakLength, length);
         if (ackPosition > lastAckPosition) {
-            if (isSilent(nowNs) && !wasCongested) {
-                catchUpLimit = (long) (CATCH_UP_FACTOR * (endPosition - lastAckPosition));
-            }
-            drainRate.recordProgress(ackPosition - lastAckPosition, nowNs);
+            onAck(ackPosition - lastAckPosition, nowNs);
             lastAckPosition = ackPosition;
         }
-        long length = endPosition - ackPosition;
-        long limit = Math.max(MIN_LIMIT_BYTES, drainRate.computeQueueLength(MAX_DELAY_NS));
-        isAckUrgent = length > limit / 2;
-        // A catch-up has not ended at the limit, which one late acknowledgement would exceed again.
-        if (length <= limit / 2 || wasCongested) {
-            catchUpLimit = 0;
-        }
-        if (length <= Math.max(limit, catchUpLimit)) {
-            excessStartNs = NEVER;
-            isCongested = false;
-            return;
-        }
-        excessStartNs = excessStartNs == NEVER ? nowNs : excessStartNs;
-        boolean isStarting = !isSilent(excessStartNs) && nowNs - excessStartNs >= BURST_DURATION_NS;
-        isCongested = (isStarting || wasCongested) && nowNs - drainRate.getLastProgressNs() < stallTimeoutNs;
-        lastCongestedNs = isCongested ? nowNs : lastCongestedNs;
     }
 
     public boolean isCongested() {
-        return isCongested;
+        return length > computeLimit() + stallBytes + silenceBytes;
     }
 
     /** Returns whether a delayed acknowledgement could pass for congestion. */
     public boolean isAckUrgent() {
-        return isAckUrgent;
+        return length > computeLimit() / 2;
     }
 
-    /** The usual traffic takes twice this long to reach the limit, so a receiver that has stopped is silent by then. */
-    private boolean isSilent(long timeNs) {
-        return timeNs - drainRate.getLastProgressNs() > MAX_DELAY_NS / 2;
+    private void onAck(long drainedBytes, long nowNs) {
+        drainRate.recordProgress(drainedBytes, nowNs);
+        stallBytes = Math.max(0, Math.min(length, stallBytes + silenceBytes - drainedBytes / STALL_DECAY_DIVISOR));
+        silenceBytes = 0;
+        silenceStartNs = nowNs;
+        boolean isShort = !isAckUrgent();
+        peakLength = isShort ? 0 : peakLength;
+        wasCongested = !isShort && (wasCongested || isCongested());
+        isSilenceAStall = isShort || (!wasCongested && length <= peakLength / 2);
+    }
+
+    private long computeLimit() {
+        return minCongestedBytes + (long) (PERIOD_COUNT * drainRate.getAmountPerPeriod());
     }
 }

@@ -12,11 +12,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param stallTimeoutNs how long a group with unacknowledged messages may acknowledge nothing before it counts as
  *     unresponsive
  * @param windowBytes the limit on unacknowledged bytes in flight to one group
+ * @param minCongestedBytes a shorter backlog is no congestion, however little the receiver has drained so far
  */
 public record ChannelConfig(
-        long minFlushIntervalNs, long ackDelayNs, long probeTimeoutNs, long stallTimeoutNs, int windowBytes) {
+        long minFlushIntervalNs,
+        long ackDelayNs,
+        long probeTimeoutNs,
+        long stallTimeoutNs,
+        int windowBytes,
+        int minCongestedBytes) {
     public static final ChannelConfig DEFAULT = new ChannelConfig(
-            0, MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(300), MILLISECONDS.toNanos(1000), 1 << 20);
+            0, MILLISECONDS.toNanos(100), MILLISECONDS.toNanos(300), MILLISECONDS.toNanos(1000), 1 << 20, 64 << 10);
 
     /** Returns how long a route must be silent before its receiver selects a relay instead. */
     public long getRouteTimeoutNs() {
@@ -24,10 +30,17 @@ public record ChannelConfig(
     }
 
     public ChannelConfig withMinFlushIntervalNs(long intervalNs) {
-        return new ChannelConfig(intervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, windowBytes);
+        return new ChannelConfig(
+                intervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, windowBytes, minCongestedBytes);
     }
 
     public ChannelConfig withWindowBytes(int byteCount) {
-        return new ChannelConfig(minFlushIntervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, byteCount);
+        return new ChannelConfig(
+                minFlushIntervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, byteCount, minCongestedBytes);
+    }
+
+    public ChannelConfig withMinCongestedBytes(int byteCount) {
+        return new ChannelConfig(
+                minFlushIntervalNs, ackDelayNs, probeTimeoutNs, stallTimeoutNs, windowBytes, byteCount);
     }
 }

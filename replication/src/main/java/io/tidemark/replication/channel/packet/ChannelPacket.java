@@ -17,7 +17,8 @@ import org.agrona.DirectBuffer;
  * 26  int64  the sender's clock
  * 34  int64  a lower bound for the receiver's clock at the time of sending, or {@link #NO_TIME}
  * 42  int64  the highest acknowledgement of the sender's stream that the sender has received
- * 50  payload: zero or more complete frames
+ * 50  int64  the groups whose congestion the sender relays. Bit 0 stands for the last group
+ * 58  payload: zero or more complete frames
  * </pre>
  */
 public final class ChannelPacket {
@@ -32,14 +33,11 @@ public final class ChannelPacket {
     /** Marks a payload of {@code ForwardedCommands}, which is no part of the stream. */
     public static final int COMMANDS = 16;
 
-    /** The channel in this packet's direction is congested, or the sender {@linkplain ChannelTransport#relayCongestion relays} that of another. */
-    public static final int CONGESTED = 32;
-
-    public static final int HEADER_LENGTH = 50;
+    public static final int HEADER_LENGTH = 58;
     public static final int MAX_PAYLOAD_LENGTH = 0xFFFF;
     public static final long NO_TIME = Long.MIN_VALUE;
 
-    private static final byte VERSION = 3;
+    private static final byte VERSION = 4;
     private static final int FLAGS_OFFSET = 1;
     private static final int ROUTE_SHIFT = 6;
     private static final int TERM_OFFSET = 2;
@@ -48,6 +46,7 @@ public final class ChannelPacket {
     private static final int SENDER_TIME_OFFSET = 26;
     private static final int RECEIVER_TIME_OFFSET = 34;
     private static final int ECHOED_ACK_OFFSET = 42;
+    private static final int CONGESTION_MASK_OFFSET = 50;
 
     private final HeapBuffer buffer = new HeapBuffer(new byte[0]);
 
@@ -80,6 +79,14 @@ public final class ChannelPacket {
     public void putTimes(long senderTimeNs, long receiverTimeNs) {
         buffer.putLong(SENDER_TIME_OFFSET, senderTimeNs, LITTLE_ENDIAN);
         buffer.putLong(RECEIVER_TIME_OFFSET, receiverTimeNs, LITTLE_ENDIAN);
+    }
+
+    public void putCongestionMask(long mask) {
+        buffer.putLong(CONGESTION_MASK_OFFSET, mask, LITTLE_ENDIAN);
+    }
+
+    public long getCongestionMask() {
+        return buffer.getLong(CONGESTION_MASK_OFFSET, LITTLE_ENDIAN);
     }
 
     public void putPayload(DirectBuffer source, int offset, int length) {

@@ -6,11 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.replication.channel.packet.ChannelConfig;
 import org.junit.jupiter.api.Test;
 
-/** The sender appends 400 bytes a millisecond, so the limit of 200 ms is about 80,000 bytes. */
+/** The sender appends 400 bytes a millisecond, so the limit of 75 ms is about 30,000 bytes. */
 class CongestionMonitorTest {
     private static final int BYTES_PER_MS = 400;
 
-    private final CongestionMonitor monitor = new CongestionMonitor(ChannelConfig.DEFAULT, 0);
+    private final CongestionMonitor monitor =
+            new CongestionMonitor(ChannelConfig.DEFAULT.withMinCongestedBytes(4_096), 0);
     private long ackPosition;
     private long endPosition;
     private long nowNs;

@@ -19,11 +19,10 @@ public enum Setting {
     MAX_CONNECTIONS_PER_MEMBER(64, 1, 65_536),
     MAX_REQUESTS_PER_SECOND(5_000_000, 1, 1_000_000_000),
     MAX_REQUESTS_IN_FLIGHT(32_768, 1, 1 << 20),
-    MAX_SHARED_REQUESTS_IN_FLIGHT(16_384, 1, 1 << 20),
     CLIENT_IDLE_TIMEOUT_MS(5_000, 2_000, 3_600_000),
     EVENT_RING_CAPACITY(262_144, 16, 1 << 24);
 
-    /** Release 0.1.0 had these keys. None changes what a log means, so a topology file that has them stays valid. */
+    /** Earlier releases had these keys. None changes what a log means, so a topology file that has them stays valid. */
     public static final List<String> REMOVED_KEYS = List.of(
             "log_pipeline_depth",
             "log_segments",
@@ -35,7 +34,8 @@ public enum Setting {
             "channel_flush_interval_us",
             "gateway_entry_interval_us",
             "engine_entry_interval_us",
-            "ledger_entry_interval_us");
+            "ledger_entry_interval_us",
+            "max_shared_requests_in_flight");
 
     private final long defaultValue;
     private final long minValue;

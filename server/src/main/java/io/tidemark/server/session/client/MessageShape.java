@@ -16,14 +16,16 @@ public final class MessageShape {
     private final MessageDecoderFlyweight decoder;
     private final long currentHeader;
     private final int firstBlockLength;
+    private final int extensionVersion;
 
     /** For a message that has the same fields in every version of the schema. */
     public MessageShape(MessageDecoderFlyweight decoder) {
-        this(decoder, decoder.sbeBlockLength());
+        this(decoder, decoder.sbeBlockLength(), /* extensionVersion= */ 1);
     }
 
-    /** {@code firstBlockLength} is the message's {@code blockLength} in version 1 of the schema. */
-    public MessageShape(MessageDecoderFlyweight decoder, int firstBlockLength) {
+    /** {@code firstBlockLength} is the message's {@code blockLength} before the schema's {@code extensionVersion}. */
+    public MessageShape(MessageDecoderFlyweight decoder, int firstBlockLength, int extensionVersion) {
+        this.extensionVersion = extensionVersion;
         this.decoder = decoder;
         this.firstBlockLength = firstBlockLength;
         currentHeader = Messages.encodeHeader(decoder);
@@ -40,7 +42,7 @@ public final class MessageShape {
     }
 
     private void checkOtherVersion(MessageHeaderDecoder header) throws ProtocolViolationException {
-        int blockLength = header.version() == 1 ? firstBlockLength : decoder.sbeBlockLength();
+        int blockLength = header.version() < extensionVersion ? firstBlockLength : decoder.sbeBlockLength();
         boolean isLater = header.version() > decoder.sbeSchemaVersion();
         boolean hasValidLength = isLater ? header.blockLength() >= blockLength : header.blockLength() == blockLength;
         if (header.version() == 0 || header.schemaId() != decoder.sbeSchemaId() || !hasValidLength) {

@@ -14,7 +14,7 @@ public interface Session extends Poller {
     /** Ends the session. {@code isDisconnect} is false if the client has only moved, or the leadership has. */
     void close(boolean isDisconnect);
 
-    /** Returns the heap that the unsent events of this session alone take. */
+    /** Returns the heap that the waiting requests and the unsent events of this session alone take. */
     default long getQueuedByteCount() {
         return 0;
     }

@@ -9,15 +9,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.OrderWindowDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.SimulatedServers;
 import io.tidemark.server.session.TestClient;
 import io.tidemark.server.session.TestClient.Event;
 import io.tidemark.server.session.TestFrames;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,12 +45,7 @@ class AdmissionControlTest {
 
     @BeforeEach
     void startServers(@TempDir Path directory) throws IOException {
-        startServersWithBurst(directory, "6000");
-    }
-
-    private void startServersWithBurst(Path directory, String maxBurstCount) throws IOException {
-        servers = new SimulatedServers(
-                directory, Map.of("max_shared_requests_in_flight", "100", "max_requests_in_flight", maxBurstCount));
+        servers = new SimulatedServers(directory, Map.of("max_requests_in_flight", "100"));
         alpha = servers.openSession(GATEWAY, "ALPHA");
         beta = servers.openSession(GATEWAY, "BETA");
         alpha.sendOrders(ALPHA_ACCOUNT, 1);
@@ -91,28 +88,17 @@ class AdmissionControlTest {
         assertThat(alpha.events).hasSizeGreaterThan(700 * PEAK_ORDERS_PER_STEP);
     }
 
-    /** The capacity follows random CPU waits, so several runs differ in the start of the slowdown. Any catch-up ends after 3 s, even without a lag. */
-    @Test
-    void usualLoadIsRejectedOnceTheCapacityHasFallenBelowIt(@TempDir Path directory) throws IOException {
-        List<Integer> rejectionDelaysMs = new ArrayList<>();
-        for (int phaseMs = 0; phaseMs < 12 * STEP_MS; phaseMs += STEP_MS) {
-            startPeakLoad(Files.createDirectory(directory.resolve("phase-" + phaseMs)));
-            sendTraffic(PEAK_ORDERS_PER_STEP, phaseMs);
-            servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
-            int delayMs = 0;
-            for (; countExcess(alpha) == 0 && delayMs < 3_000; delayMs += STEP_MS) {
-                sendTraffic(PEAK_ORDERS_PER_STEP, STEP_MS);
-            }
-            rejectionDelaysMs.add(delayMs);
-        }
+    /** The capacity follows random CPU waits, so the cases differ in the start of the slowdown. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70, 80, 90, 100, 110})
+    void usualLoadIsRejectedOnceTheCapacityHasFallenBelowIt(int phaseMs, @TempDir Path directory) throws IOException {
+        startPeakLoad(directory);
+        sendTraffic(PEAK_ORDERS_PER_STEP, phaseMs);
+        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
 
-        assertThat(rejectionDelaysMs).allMatch(delayMs -> delayMs > 0 && delayMs < 3_000);
-        assertThat(rejectionDelaysMs.stream()
-                        .mapToInt(Integer::intValue)
-                        .average()
-                        .orElseThrow())
-                .as("mean of %s", rejectionDelaysMs)
-                .isLessThanOrEqualTo(2_000);
+        sendTraffic(PEAK_ORDERS_PER_STEP, 2_000);
+
+        assertThat(countExcess(alpha)).isPositive();
     }
 
     @Test
@@ -121,7 +107,7 @@ class AdmissionControlTest {
             alpha.sendOrders(ALPHA_ACCOUNT, 100);
         }
         sendTraffic(0, 600);
-        assertThat(alpha.hasUnreadRequests()).isTrue();
+        assertThat(alpha.events).hasSizeLessThan(2_901);
 
         assertThat(alpha.awaitEvents(2_901)).allMatch(event -> event.type() == EventType.ACCEPTED);
     }
@@ -168,7 +154,7 @@ class AdmissionControlTest {
     }
 
     @Test
-    void nothingOfAMalformedFrameAppliesInTheSlowStart() {
+    void nothingOfAMalformedFrameAppliesBeyondTheWindow() {
         servers.getCluster().findLeader(GATEWAY).orElseThrow().losePower();
         alpha = servers.openSession(GATEWAY, "ALPHA");
         List<byte[]> requests = new ArrayList<>();
@@ -204,22 +190,68 @@ class AdmissionControlTest {
     }
 
     @Test
-    void backlogOfAHandoverEntersTheLogAtOnce() {
-        var leader = servers.getCluster().findLeader(GATEWAY).orElseThrow();
-        servers.getCluster().getGroupNodes(GATEWAY).forEach(node -> node.setMaxCpuWait(0));
-        leader.getReplica().startHandover();
-        servers.runUntil(() -> !leader.getReplica().isLeader());
+    void baseWindowOfAHandoverEntersTheLogAtOnceAndTheRestWithItsResponses(@TempDir Path directory) throws IOException {
+        servers = new SimulatedServers(directory, Map.of());
+        int previousLeader = servers.awaitLeader(GATEWAY);
+        var replica = servers.getServer(previousLeader).service().getReplica();
+        servers.runFor(Duration.ofSeconds(2));
+        replica.startHandover();
+        servers.runUntil(() -> !replica.isLeader());
         alpha = servers.openSession(GATEWAY, "ALPHA");
-        alpha.skipOrderIds(1);
 
-        alpha.sendOrders(ALPHA_ACCOUNT, 999);
+        alpha.sendOrders(ALPHA_ACCOUNT, 1_000);
 
-        assertThat(alpha.awaitEvents(2)).hasSize(1_000);
+        servers.runUntil(() -> !alpha.hasUnreadRequests());
+        var service =
+                (GatewayService) servers.getServer(servers.awaitLeader(GATEWAY)).service();
+        assertThat(service.getWaitingRequestCount()).isEqualTo(1_000 - 512);
+        alpha.awaitEvents(512);
+        assertThat(service.getWaitingRequestCount()).isZero();
+        assertThat(alpha.awaitEvents(1_000)).allMatch(event -> event.type() == EventType.ACCEPTED);
+    }
+
+    /** The flooding connection is always polled first, as the binary listener is before that of FIX. */
+    @Test
+    void floodDelaysNoOtherConnectionOfItsMember() {
+        TestClient quiet = servers.openSession(GATEWAY, "ALPHA");
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 300);
+
+        quiet.sendRequests(TestFrames.encodeCancel(ALPHA_ACCOUNT, 1));
+        sendTraffic(FLOOD_ORDERS_PER_STEP, 150);
+
+        assertThat(quiet.events).anyMatch(event -> event.type() == EventType.CANCELLED);
+    }
+
+    @Test
+    void cancelBehindASingleBurstEndsItsWait() {
+        for (int batch = 0; batch < 90; batch++) {
+            alpha.sendOrders(ALPHA_ACCOUNT, 100);
+        }
+        alpha.sendRequests(TestFrames.encodeCancel(ALPHA_ACCOUNT, 1));
+
+        sendTraffic(0, 1_000);
+
+        assertThat(alpha.events).anyMatch(event -> event.type() == EventType.CANCELLED);
+    }
+
+    @Test
+    void onlyASessionThatUsesItsWindowIsToldIt() {
+        TestClient client = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA")
+                .openSession(session -> session.usesWindow(Flag.TRUE));
+        long endRequestId = client.awaitFrame(new OrderWindowDecoder()).endRequestId();
+        assertThat(endRequestId).isEqualTo(client.clientId + 32 + 100 / 4);
+
+        client.skipOrderIds(1);
+        client.sendOrders(ALPHA_ACCOUNT, 32);
+
+        assertThat(client.awaitFrame(new OrderWindowDecoder()).endRequestId()).isEqualTo(endRequestId + 32 + 32 / 4);
+        assertThat(alpha.receivedFrames)
+                .noneMatch(frame -> Messages.getTemplateId(frame, 0) == OrderWindowDecoder.TEMPLATE_ID);
     }
 
     /** Raises the load gradually, because the window grows only with the rate. */
     private void startPeakLoad(Path directory) throws IOException {
-        startServersWithBurst(directory, "500");
+        startServers(directory);
         for (int ordersPerStep = 1; ordersPerStep < PEAK_ORDERS_PER_STEP; ordersPerStep++) {
             sendTraffic(ordersPerStep, 100);
         }

@@ -23,8 +23,13 @@ enum Bottleneck {
     /** Scaled like the capacity, so that a full entry takes a few milliseconds. */
     static final int MAX_ENTRY_INPUT_BYTES = 4 << 10;
 
+    static final int MIN_CONGESTED_BYTES = 4 << 10;
+
     /** Scaled down too. A window takes 400 ms, as the default one does on a cluster of two cores. */
     static final Tuning TUNING = Tuning.parse(Map.of("max_requests_in_flight", "2048"));
+
+    /** Scaled like {@link #TUNING}: the backlog that a client only delays. */
+    static final int BURST_COUNT = 512;
 
     private static final long ORDER_COST_NS = SECONDS.toNanos(1) / ORDERS_PER_SECOND;
     private static final long REJECTION_COST_NS = ORDER_COST_NS / 10;

@@ -49,7 +49,11 @@ public final class FaultSimulation {
         Bottleneck bottleneck =
                 List.of(Bottleneck.values()).get(Math.floorMod(seed / OVERLOAD_PERIOD, Bottleneck.values().length));
         double load = new SplittableRandom(seed).nextDouble(1.5, 5);
-        trace.accept("overloading the " + bottleneck + " by a factor of " + load);
-        return new OverloadRun(seed, bottleneck).verifyOverload(load, Duration.ofSeconds(4));
+        long rejectedCount = 0;
+        for (OverloadRun.ClientKind clientKind : OverloadRun.ClientKind.values()) {
+            trace.accept("overloading the " + bottleneck + " by a factor of " + load + " from clients " + clientKind);
+            rejectedCount += new OverloadRun(seed, bottleneck, clientKind).verifyOverload(load, Duration.ofSeconds(4));
+        }
+        return rejectedCount;
     }
 }

@@ -38,6 +38,7 @@ final class OverloadRun {
 
     private static final Duration RECOVERY_TIME = Duration.ofSeconds(2);
     private static final long MAX_LATENCY_NS = SECONDS.toNanos(1);
+    private static final long MAX_PASSING_CANCEL_LATENCY_NS = MILLISECONDS.toNanos(250);
     private static final long MAX_USUAL_LATENCY_NS = MILLISECONDS.toNanos(30);
     private static final long CORRECTION_CYCLE_US = SECONDS.toMicros(2);
     private static final long TRADE_PRICE = 100 * Prices.ONE;
@@ -51,24 +52,35 @@ final class OverloadRun {
 
     final SimulatedExchange exchange;
     private final Bottleneck bottleneck;
+    private final ClientKind clientKind;
     private @Nullable Call withdrawal;
     private long lastId;
     private int probeCount;
     private double unsentPairCount;
 
-    OverloadRun(long seed, Bottleneck bottleneck) {
+    /** Whether the clients keep their excess, as the client library does, or send every order, as a FIX engine does. */
+    enum ClientKind {
+        WITH_WINDOW,
+        WITHOUT_WINDOW
+    }
+
+    OverloadRun(long seed, Bottleneck bottleneck, ClientKind clientKind) {
+        this.clientKind = clientKind;
         this.bottleneck = bottleneck;
         SimulationConfig config = SimulationConfig.withSeed(seed)
                 .withShardCount(1)
-                .withReplicaTuning(replica -> replica.withMaxEntryInputBytes(Bottleneck.MAX_ENTRY_INPUT_BYTES));
+                .withReplicaTuning(replica -> replica.withMaxEntryInputBytes(Bottleneck.MAX_ENTRY_INPUT_BYTES)
+                        .withChannels(replica.channels().withMinCongestedBytes(Bottleneck.MIN_CONGESTED_BYTES)));
         exchange = new SimulatedExchange(createExchange(), config)
                 .setTuning(Bottleneck.TUNING)
                 .start();
+        if (clientKind == ClientKind.WITH_WINDOW) {
+            exchange.enableWindows(Bottleneck.BURST_COUNT);
+        }
         while (lastId < MAX_PROBE_COUNT) {
             sendOrder(BUYER, Side.BUY, RESTING_PRICE);
         }
         sendOrder(SELLER, Side.BUY, RESTING_PRICE);
-        // A leader starts no overload in the first seconds of its traffic.
         exchange.runFor(Duration.ofSeconds(2));
         exchange.waitUntilQuiescent();
         bottleneck.limitCapacity(exchange);
@@ -94,16 +106,23 @@ final class OverloadRun {
                     "an overload fences no gateway",
                     gateway);
         }
-        overloadCalls.forEach(call -> verifyCall(call, Reason.OVERLOADED, MAX_LATENCY_NS));
-        recoveryCalls.forEach(call -> verifyCall(call, Reason.OVERLOADED, MAX_LATENCY_NS));
+        overloadCalls.forEach(call -> verifyCall(call, Reason.OVERLOADED, getMaxLatencyNs(call)));
+        recoveryCalls.forEach(call -> verifyCall(call, Reason.OVERLOADED, getMaxLatencyNs(call)));
         usualCalls.forEach(
-                call -> verifyCall(call, Reason.NONE, isOrder(call) ? MAX_USUAL_LATENCY_NS : MAX_LATENCY_NS));
+                call -> verifyCall(call, Reason.NONE, isOrder(call) ? MAX_USUAL_LATENCY_NS : getMaxLatencyNs(call)));
         long acceptedCount = countOrders(overloadCalls, Reason.NONE);
+        // An order that a client keeps costs the exchange nothing.
+        double sentLoad = clientKind == ClientKind.WITH_WINDOW ? 1 : load;
         Invariant.check(
-                acceptedCount >= 0.9 * bottleneck.computeMaxAcceptRate(load) * duration.toSeconds(),
+                acceptedCount >= 0.9 * bottleneck.computeMaxAcceptRate(sentLoad) * duration.toSeconds(),
                 "an overloaded exchange accepts at least 90% of the orders that it can",
                 acceptedCount);
         return countOrders(overloadCalls, Reason.OVERLOADED);
+    }
+
+    /** Returns how many of the orders of {@link #sendTraffic} rest, because those of the other side were rejected. */
+    long countUntradedOrders() {
+        return exchange.getEngine(0).getLiveOrderCount() - (MAX_PROBE_COUNT + 1L - probeCount);
     }
 
     /** Sends orders at {@code load} times the capacity, without waiting for their responses. */
@@ -141,6 +160,12 @@ final class OverloadRun {
     private Call sendOrder(int account, Side side, long price) {
         return exchange.sendRequest(
                 new SimulatedRequest.NewOrder(account, ++lastId, 0, side, Effect.OPEN, 1, price, TimeInForce.DAY));
+    }
+
+    private long getMaxLatencyNs(Call call) {
+        boolean passesBacklog =
+                clientKind == ClientKind.WITH_WINDOW && call.getRequest() instanceof SimulatedRequest.Cancel;
+        return passesBacklog ? MAX_PASSING_CANCEL_LATENCY_NS : MAX_LATENCY_NS;
     }
 
     private static void verifyCall(Call call, Reason permittedOrderReason, long maxLatencyNs) {

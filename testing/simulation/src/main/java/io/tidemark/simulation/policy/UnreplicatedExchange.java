@@ -1,6 +1,8 @@
 package io.tidemark.simulation.policy;
 
 import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.client.flow.GrantedWindow;
+import io.tidemark.client.flow.OrderBacklog;
 import io.tidemark.engine.Engine;
 import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.escrow.policy.OpeningAllocation;
@@ -10,14 +12,17 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.flow.DrainRate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.StateMachine;
-import io.tidemark.replication.log.Outage;
-import io.tidemark.server.session.admission.SlowStart;
+import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.config.tuning.Tuning;
+import io.tidemark.server.session.admission.AdmissionControl;
+import io.tidemark.simulation.BackloggedRequest;
 import io.tidemark.simulation.SimulatedRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -42,6 +47,7 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class UnreplicatedExchange {
     private static final int SHARD_COUNT = 4;
+    private static final int MAX_WINDOW = Tuning.DEFAULTS.getInt(Setting.MAX_REQUESTS_IN_FLIGHT);
     private static final int CLIENT = -1;
     private static final long CLIENT_ID = 1;
     private static final long TAPE_START_NS = Duration.ofSeconds(1).toNanos();
@@ -79,7 +85,13 @@ final class UnreplicatedExchange {
         long scheduledDeadlineNs = StateMachine.NO_DEADLINE;
         long nextRequestId = CLIENT_ID;
         boolean hasApplied;
-        Outage outage = new Outage(0, 0);
+        long outageEndNs;
+        DrainRate drainRate = new DrainRate(AdmissionControl.computeInitialRate(MAX_WINDOW));
+        final GrantedWindow window = new GrantedWindow(() -> nextRequestId, () -> CLIENT_ID);
+
+        /** Refuses nothing, because no group of this model has a limited capacity. */
+        final OrderBacklog backlog =
+                new OrderBacklog(window, /* burstCount= */ Integer.MAX_VALUE, /* timeoutNs= */ Long.MAX_VALUE);
 
         // Of the client's commands.
         int inFlightCount;
@@ -118,12 +130,14 @@ final class UnreplicatedExchange {
             return true;
         }
 
-        /** Moves the waiting commands to the inputs, within the window that follows a failover. */
+        /** Moves the waiting commands to the inputs, within the window. */
         void admitCommands() {
-            boolean isSlowStart = SlowStart.isActive(outage, nowNs);
-            while (!waitingCommands.isEmpty()
-                    && nowNs >= outage.endNs()
-                    && (!isSlowStart || inFlightCount < SlowStart.computeWindow(appliedCount))) {
+            long windowSize = AdmissionControl.computeBaseWindow(MAX_WINDOW) + drainRate.getAmountPerPeriod();
+            if (nowNs >= outageEndNs) {
+                window.setEndRequestId(CLIENT_ID + appliedCount + windowSize);
+            }
+            backlog.poll(nowNs, () -> true);
+            while (!waitingCommands.isEmpty() && nowNs >= outageEndNs && inFlightCount < windowSize) {
                 UnsafeBuffer command = waitingCommands.remove();
                 inFlightCount++;
                 addInput(new Input(CLIENT, command));
@@ -153,8 +167,8 @@ final class UnreplicatedExchange {
             long outageNs = commitTimes.failover().getRemainingNs(index, commitNs - TAPE_START_NS);
             if (outageNs > 0) {
                 commitNs += outageNs;
-                outage = new Outage(nowNs, commitNs);
-                appliedCount = 0;
+                outageEndNs = commitNs;
+                drainRate = new DrainRate();
             }
             wakeups.add(new Wakeup(commitNs, index, true));
         }
@@ -177,6 +191,9 @@ final class UnreplicatedExchange {
             machine.endEntry();
             inFlightCount -= entryCommandCount;
             appliedCount += entryCommandCount;
+            if (entryCommandCount > 0) {
+                drainRate.recordProgress(entryCommandCount, nowNs);
+            }
             entryLength = -1;
         }
 
@@ -216,6 +233,24 @@ final class UnreplicatedExchange {
 
     void sendRequest(SimulatedRequest request) {
         Group group = groups.get(request.getGroup(exchange.referenceData(), layout));
+        if (request instanceof SimulatedRequest.OrderRequest order) {
+            BackloggedRequest.addRequest(
+                    group.backlog,
+                    order,
+                    exchange.referenceData(),
+                    layout,
+                    nowNs,
+                    () -> addCommand(group, request),
+                    () -> {
+                        throw Invariant.createViolation("no request is refused: " + request);
+                    });
+        } else {
+            addCommand(group, request);
+        }
+        group.admitCommands();
+    }
+
+    private static void addCommand(Group group, SimulatedRequest request) {
         byte[] command = request.encodeMessage();
         if (!(request instanceof SimulatedRequest.Transfer)) {
             byte[] header = Messages.encode(
@@ -226,7 +261,6 @@ final class UnreplicatedExchange {
             command = batch;
         }
         group.waitingCommands.add(new UnsafeBuffer(command));
-        group.admitCommands();
     }
 
     private void forwardCommand(int group, DirectBuffer buffer, int offset, int length) {

@@ -5,64 +5,67 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.replication.simulated.SimulatedNode;
 import io.tidemark.simulation.Call;
+import io.tidemark.simulation.fault.OverloadRun.ClientKind;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 class OverloadTest {
 
-    @ParameterizedTest
-    @CsvSource({
-        "GATEWAY, 1.5",
-        "GATEWAY, 5",
-        "ENGINE, 1.5",
-        "ENGINE, 5",
-        "SHARD, 1.5",
-        "SHARD, 5",
-        "DISK, 1.5",
-        "DISK, 5"
-    })
-    void excessOrdersAreRejectedAndAllOtherRequestsStayTimely(Bottleneck bottleneck, double load) {
+    @CartesianTest
+    void excessOrdersAreRejectedAndAllOtherRequestsStayTimely(
+            @CartesianTest.Enum Bottleneck bottleneck,
+            @CartesianTest.Values(doubles = {1.5, 5}) double load,
+            @CartesianTest.Enum ClientKind clientKind) {
         int durationSeconds = Integer.getInteger("overload.seconds", 4);
 
-        long rejectedCount = new OverloadRun(1, bottleneck).verifyOverload(load, Duration.ofSeconds(durationSeconds));
+        var run = new OverloadRun(1, bottleneck, clientKind);
 
-        double excessCount = (load - 1) * Bottleneck.ORDERS_PER_SECOND * durationSeconds;
+        long rejectedCount = run.verifyOverload(load, Duration.ofSeconds(durationSeconds));
+
+        // An order that rests costs a shard nothing, so it is no excess there.
+        long restingCount = bottleneck == Bottleneck.SHARD ? run.countUntradedOrders() : 0;
+        double excessCount = (load - 1) * Bottleneck.ORDERS_PER_SECOND * durationSeconds - restingCount;
         assertThat((double) rejectedCount).isGreaterThan(excessCount / 2);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "B572: a mild overload becomes the baseline and counts as a catch-up, so a cancel takes over 1 s",
-            withExceptions = AssertionError.class)
-    void requestsStayTimelyInAMildOverloadOfTheDisk() {
-        new OverloadRun(1, Bottleneck.DISK).verifyOverload(/* load= */ 1.25, Duration.ofSeconds(4));
-    }
-
-    /** The simulated client sends every order, as a FIX engine does. */
-    @Test
-    @ExpectedToFail(
-            value = "B62: cancels wait behind excess that takes longer to reject than to send",
-            withExceptions = AssertionError.class)
-    void requestsStayTimelyWhenTheRejectionsAloneExceedTheGateway() {
-        new OverloadRun(1, Bottleneck.GATEWAY).verifyOverload(/* load= */ 20, Duration.ofSeconds(2));
-    }
-
+    /** B572. */
     @ParameterizedTest
     @EnumSource
-    void openingBurstStallsAndFailoversAtNormalPeakRejectNothing(Bottleneck bottleneck) {
-        verifyNormalPeakRejectsNothing(new OverloadRun(1, bottleneck));
+    void requestsStayTimelyInAMildOverloadOfTheDisk(ClientKind clientKind) {
+        new OverloadRun(1, Bottleneck.DISK, clientKind).verifyOverload(/* load= */ 1.25, Duration.ofSeconds(4));
+    }
+
+    /** B62. */
+    @Test
+    void requestsStayTimelyAtTwentyTimesTheCapacity() {
+        new OverloadRun(1, Bottleneck.GATEWAY, ClientKind.WITH_WINDOW)
+                .verifyOverload(/* load= */ 20, Duration.ofSeconds(2));
     }
 
     @Test
-    void stallsAndFailoversRejectNothingWithOtherSeeds() {
-        for (int seed : List.of(5, 6)) {
-            verifyNormalPeakRejectsNothing(new OverloadRun(seed, Bottleneck.SHARD));
-        }
+    @ExpectedToFail(
+            value = "B62: without a window, cancels wait behind excess that takes longer to reject than to send",
+            withExceptions = AssertionError.class)
+    void requestsStayTimelyWhenTheRejectionsAloneExceedTheGateway() {
+        new OverloadRun(1, Bottleneck.GATEWAY, ClientKind.WITHOUT_WINDOW)
+                .verifyOverload(/* load= */ 20, Duration.ofSeconds(2));
+    }
+
+    @CartesianTest
+    void openingBurstStallsAndFailoversAtNormalPeakRejectNothing(
+            @CartesianTest.Enum Bottleneck bottleneck, @CartesianTest.Enum ClientKind clientKind) {
+        verifyNormalPeakRejectsNothing(new OverloadRun(1, bottleneck, clientKind));
+    }
+
+    @CartesianTest
+    void stallsAndFailoversRejectNothingWithOtherSeeds(
+            @CartesianTest.Values(ints = {5, 6}) int seed, @CartesianTest.Enum ClientKind clientKind) {
+        verifyNormalPeakRejectsNothing(new OverloadRun(seed, Bottleneck.SHARD, clientKind));
     }
 
     private static void verifyNormalPeakRejectsNothing(OverloadRun run) {
@@ -70,7 +73,7 @@ class OverloadTest {
 
         for (int group = 0; group < run.exchange.getLayout().getGroupCount(); group++) {
             List<? extends SimulatedNode<?>> nodes = run.exchange.getCluster().getGroupNodes(group);
-            for (int stallMs : List.of(50, 200)) {
+            for (int stallMs : List.of(50, 200, 300)) {
                 nodes.forEach(SimulatedNode::pauseProcess);
                 calls.addAll(run.sendTraffic(OverloadRun.PEAK_LOAD, Duration.ofMillis(stallMs)));
                 nodes.forEach(SimulatedNode::resumeProcess);

@@ -35,7 +35,14 @@ final class ClusterDriver implements ReplayTarget.Driver, CoreListener {
     private final long[] firstRequestIds;
     private final long[] eventPositions;
     private final Long2LongHashMap transferRows = new Long2LongHashMap(ReplayTarget.Listener.NO_ROW);
-    private final IntArrayQueue unroutableRows = new IntArrayQueue();
+
+    /** Pairs of a row that is not sent and its reason. */
+    private final IntArrayQueue localResults = new IntArrayQueue();
+
+    /** By group, the rows that the core's queue had no room for. */
+    private final IntArrayQueue[] overflowRows;
+
+    private final WindowedRows[] windowedRowsByGateway;
     private final GroupLayout layout;
     private final ClientCore core;
 
@@ -57,7 +64,17 @@ final class ClusterDriver implements ReplayTarget.Driver, CoreListener {
         eventPositions = new long[target.getConnectionCount()];
         core = target.createCore(this);
         layout = core.getLayout();
+        overflowRows = new IntArrayQueue[target.getConnectionCount()];
+        windowedRowsByGateway = new WindowedRows[layout.gatewayCount()];
         for (int group : groups) {
+            overflowRows[group] = new IntArrayQueue();
+            if (group < layout.gatewayCount()) {
+                windowedRowsByGateway[group] = new WindowedRows(
+                        routes,
+                        core.createBacklog(group, Long.MAX_VALUE),
+                        row -> queueRow(group, row),
+                        this::addLocalResult);
+            }
             sentRows[group] = new IntArrayList(target.getRowCount(group), IntArrayList.DEFAULT_NULL_VALUE);
             core.openSession(group);
         }
@@ -74,8 +91,29 @@ final class ClusterDriver implements ReplayTarget.Driver, CoreListener {
     @Override
     public boolean sendRow(int connection, int row) {
         if (connection == routes.getUnroutableConnection()) {
-            return unroutableRows.addInt(row);
+            addLocalResult(row, routes.getUnroutableReason(row));
+        } else if (!overflowRows[connection].isEmpty()) {
+            return false;
+        } else if (connection < windowedRowsByGateway.length) {
+            windowedRowsByGateway[connection].addRow(row);
+        } else {
+            queueRow(connection, row);
         }
+        return true;
+    }
+
+    private void addLocalResult(int row, Reason reason) {
+        localResults.addInt(row);
+        localResults.addInt(reason.value());
+    }
+
+    private void queueRow(int connection, int row) {
+        if (!overflowRows[connection].isEmpty() || !trySendRow(connection, row)) {
+            overflowRows[connection].addInt(row);
+        }
+    }
+
+    private boolean trySendRow(int connection, int row) {
         long requestId = routes.sendRow(core, connection, row);
         if (requestId == ClientCore.QUEUE_FULL) {
             return false;
@@ -92,10 +130,18 @@ final class ClusterDriver implements ReplayTarget.Driver, CoreListener {
     /** A selector waits in whole milliseconds, so the last one is spent in the shortest sleeps that the system has. */
     @Override
     public void poll(long deadlineNs) throws IOException {
+        long nowNs = System.nanoTime();
+        for (int group : groups) {
+            while (!overflowRows[group].isEmpty() && trySendRow(group, overflowRows[group].peekInt())) {
+                overflowRows[group].removeInt();
+            }
+            if (group < windowedRowsByGateway.length) {
+                windowedRowsByGateway[group].poll(nowNs);
+            }
+        }
         core.flush();
-        while (!unroutableRows.isEmpty()) {
-            int row = unroutableRows.removeInt();
-            listener.onResult(row, routes.getUnroutableReason(row));
+        while (!localResults.isEmpty()) {
+            listener.onResult(localResults.removeInt(), Reason.get((short) localResults.removeInt()));
         }
         long timeoutMs = Math.max(0, (deadlineNs - System.nanoTime()) / NANOS_PER_MILLI);
         if (core.poll(timeoutMs) == 0 && deadlineNs - System.nanoTime() > 0) {

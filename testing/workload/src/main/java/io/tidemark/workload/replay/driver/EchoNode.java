@@ -14,6 +14,7 @@ import io.tidemark.protocol.wire.LogonAcceptedEncoder;
 import io.tidemark.protocol.wire.LogonDecoder;
 import io.tidemark.protocol.wire.NodeStatusEncoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
+import io.tidemark.protocol.wire.OrderWindowEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.SessionOpenedEncoder;
@@ -45,6 +46,8 @@ public final class EchoNode implements Closeable {
         EventType.ACCEPTED, EventType.REJECTED, EventType.CANCELLED, EventType.FILLED
     };
     /** One answer in this many is followed by an event that answers no request. */
+    private static final int MAX_WINDOW_BITS = 16;
+
     private static final int UNSOLICITED_EVENT_PERIOD = 7;
 
     private final UnsafeBuffer frame = new UnsafeBuffer(new byte[1 << 20]);
@@ -103,7 +106,7 @@ public final class EchoNode implements Closeable {
 
     private boolean respondToFrame(FramedConnection client, UnsafeBuffer buffer, int offset, int length) {
         switch (Messages.getTemplateId(buffer, offset)) {
-            case RequestBatchDecoder.TEMPLATE_ID -> client.send(frame, 0, encodeEvents(buffer, offset, length));
+            case RequestBatchDecoder.TEMPLATE_ID -> respondToBatch(client, buffer, offset, length);
             case LogonDecoder.TEMPLATE_ID -> {
                 sendMessage(client, new LogonAcceptedEncoder(), accepted -> accepted.clusterId(clusterId));
                 sendStatus(client);
@@ -128,7 +131,7 @@ public final class EchoNode implements Closeable {
         return true;
     }
 
-    private int encodeEvents(UnsafeBuffer buffer, int offset, int length) {
+    private void respondToBatch(FramedConnection client, UnsafeBuffer buffer, int offset, int length) {
         long requestId = Messages.wrapDecoder(requestBatch, buffer, offset).firstRequestId();
         Messages.wrapEncoder(eventBatch, frame, 0).nextPosition(batchCount++);
         int frameLength = Messages.getFixedLength(frame, 0);
@@ -140,7 +143,13 @@ public final class EchoNode implements Closeable {
                 frameLength = appendEvent(frameLength, CoreListener.NO_REQUEST, type);
             }
         }
-        return frameLength;
+        client.send(frame, 0, frameLength);
+        // Some windows are small, so that the client's backlog is compiled too.
+        long endRequestId = requestId + (1L << (batchCount % MAX_WINDOW_BITS));
+        sendMessage(
+                client,
+                new OrderWindowEncoder(),
+                window -> window.endRequestId(endRequestId).closedGroupsCount(0));
     }
 
     private int appendEvent(int offset, long requestId, EventType type) {

@@ -2,10 +2,12 @@ package io.tidemark.workload.replay.driver;
 
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.client.core.Directory;
+import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
 import io.tidemark.reference.NameTable;
+import io.tidemark.workload.tape.Action;
 import io.tidemark.workload.tape.Tape;
 import java.util.BitSet;
 import java.util.function.Function;
@@ -23,6 +25,7 @@ final class TapeRoutes {
     private final int[] accounts;
     private final int[] accountConnections;
     private final int[] accountMembers;
+    private final int[] accountShardGroups;
     private final int[] members;
     private final int[] memberConnections;
     private final int[] contracts;
@@ -40,6 +43,9 @@ final class TapeRoutes {
                 directory::findAccount,
                 (Directory.Account account) -> account.member().index(),
                 0);
+        accountShardGroups = IntStream.of(accountMembers)
+                .map(member -> layout.getShardGroup(layout.getOwnerShard(member)))
+                .toArray();
         members = mapNames(tape.getMemberNames(), directory::findMember, Directory.Member::index, UNKNOWN);
         memberConnections = mapNames(
                 tape.getMemberNames(),
@@ -74,6 +80,26 @@ final class TapeRoutes {
             case NEW, CANCEL, REPLACE -> accountMembers[tape.getAccount(row)] % clientCount;
             case DEPOSIT, WITHDRAW, MARK -> 0;
         };
+    }
+
+    Tape getTape() {
+        return tape;
+    }
+
+    /** Returns the cluster's index of the member of an order request. */
+    int getMember(int row) {
+        return accountMembers[tape.getAccount(row)];
+    }
+
+    int getShardGroup(int row) {
+        return accountShardGroups[tape.getAccount(row)];
+    }
+
+    /** A tape names the contract of a new order only. */
+    int getEngineGroup(int row) {
+        return tape.getAction(row) == Action.NEW
+                ? contractConnections[tape.getContract(row)]
+                : GrantedWindow.UNKNOWN_GROUP;
     }
 
     /** Returns the cluster's indexes of the accounts that the tape names. */
