@@ -1,7 +1,7 @@
 # Short entries on the shards
 
 An order that misses its slice waits for a shard, so a shard's entries must be short. Their p99 fell from 0.6 to 0.9 ms to 0.17 to 0.38 ms of CPU time, and
-their mean by a quarter to two thirds, with the same output. **A lower margin rate and a settlement still make one long entry, and the stalls were not traced again afterwards.**
+their mean by a quarter to two thirds, with the same output. **A lower margin rate and a settlement still make one long entry, and long iterations remain where the loop gets no core.**
 
 ## Problem
 
@@ -43,6 +43,9 @@ The checksum of all sent messages is the same before and after, also on the tape
 | 6. The margin at a gateway's older terms uses the formula | The longest entry after a lower margin rate takes 18 and 23 ms instead of 37 and 41 |
 
 A fill still takes 0.9 µs, nearly all of it cache misses. In `price-move`, an urgent pass and three times the fills give a p99 of about 0.6 ms.
+
+Two traced runs of 40 s afterwards (2f3975b0) had 4.7 and 10.5 cores stolen, and both were overloaded, so they show no gain in latency. Shard loops still had iterations of up to 149 ms. In those
+whose CPU time was sampled, the thread was runnable and got 1 to 19% of a core. The pass had 3 samples in each run, against 19 before. No quiet host was available.
 
 ## Rejected
 
