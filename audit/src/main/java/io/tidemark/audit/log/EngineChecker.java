@@ -152,9 +152,11 @@ final class EngineChecker extends GroupChecker {
         }
         boolean isBust = fill.reason() == Reason.TRADE_BUSTED;
         if (isBust) {
-            busts.addFill(fill, engine.getTradeCount() * cluster.layout().engineCount());
+            busts.addReversingFill(
+                    fill, engine.getTradeCount() * cluster.layout().engineCount());
         } else {
             addTradeSide(fill);
+            busts.addOriginalFill(fill);
         }
         long funds = ResourceIds.getFunds(member);
         if (fill.epoch() < firstUnfencedEpochs[referenceData.getAccountGateway(fill.account())]) {

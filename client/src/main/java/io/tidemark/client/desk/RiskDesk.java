@@ -69,7 +69,7 @@ public final class RiskDesk extends MemberQueries {
         var order = new DecisionOrder(SENDER, DECISION_COUNT.incrementAndGet());
         // The query can be delayed behind a later command too.
         long decisionTimeNs = Math.max(0, readLedgerTime() - (System.nanoTime() - startNs));
-        return calls.callAuthority(new LedgerRequest.Submit(key, command, decisionTimeNs, order));
+        return submitRequest(new LedgerRequest.Submit(key, command, decisionTimeNs, order));
     }
 
     /** Returns the time against which shard 0 detects a command that a later one has overtaken. */
@@ -95,7 +95,18 @@ public final class RiskDesk extends MemberQueries {
 
     /** Like {@link #executeCommand(String, Command)}, for a command that another sender has decided. */
     public Change executeCommand(LedgerRequest.Submit request) throws IOException {
-        return awaitCompletion(calls.callAuthority(request));
+        return awaitCompletion(submitRequest(request));
+    }
+
+    private Change submitRequest(LedgerRequest.Submit request) throws IOException {
+        // Shard 0 cannot check the terms of a bust, because it archives only its own members' fills.
+        if (request.command() instanceof Command.BustTrade bust) {
+            Command.BustTrade trade = findTrade(bust.tradeId());
+            if (!bust.equals(trade)) {
+                throw new InvalidInputException(bust + " differs from the archived trade: " + trade);
+            }
+        }
+        return calls.callAuthority(request);
     }
 
     private Change awaitCompletion(Change submitted) throws IOException {

@@ -1,14 +1,17 @@
 package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.MemberClient;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.client.Order;
 import io.tidemark.client.OrderEvent;
 import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
@@ -125,6 +128,12 @@ class CorrectionsTest {
             buyer.sendMessage(MsgType.ORDER_SINGLE, "11=b|1=B|55=X1|54=2|40=2|38=4|44=120");
             buyer.expectMessage("11=b|150=0|77=C");
             desk.awaitCurrentFigures();
+            Command.BustTrade trade = desk.findTrade(Long.parseLong(tradeId));
+            var smallerTrade =
+                    new Command.BustTrade(trade.tradeId(), 1, "X1", 3, trade.price(), trade.buyer(), trade.seller());
+            assertThatThrownBy(() -> desk.executeCommand("smaller", smallerTrade))
+                    .isInstanceOf(InvalidInputException.class)
+                    .hasMessageContainingAll("differs from the archived trade", "quantity=4");
 
             assertThat(runDesk("bust-trade", tradeId, "--key", "bust"))
                     .contains("Bust trade " + tradeId
