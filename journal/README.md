@@ -35,6 +35,7 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Conserving cash when a tick is worth a fraction of a cent](lot-value-rounding.md)
 - [Listing, halting and expiring contracts](listing-and-expiry.md)
 - [Operators' commands and the daily settlement](operator-commands.md)
+- [The desk's corrections](desk-corrections.md)
 - [Keeping fills for 30 days](archive.md)
 - [Reading files, and exact arithmetic](csv-and-reference-data.md)
 
