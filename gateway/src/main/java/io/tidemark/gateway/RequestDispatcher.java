@@ -16,6 +16,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.user.AccountSet;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MassCancelDecoder;
@@ -23,11 +24,13 @@ import io.tidemark.protocol.wire.NewOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderDecoder;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.reference.settings.ExchangeSettings;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the requests of clients and passes each on once, however often it is sent. */
 final class RequestDispatcher {
+    private final ExchangeSettings settings;
     private final AccountStates accounts;
     private final LoadShedder shedder;
     private final ParkedRequests parkedRequests;
@@ -50,6 +53,9 @@ final class RequestDispatcher {
     private long batchClientId;
     private int batchUserId;
 
+    /** The accounts to which the sender of the current batch is limited, or null. Its requests may have waited since its leader's check. */
+    private @Nullable AccountSet senderAccounts;
+
     RequestDispatcher(
             CoreComponents core,
             PathComponents path,
@@ -57,6 +63,7 @@ final class RequestDispatcher {
             Prefetcher prefetcher,
             GatewayListener listener) {
         deduplicator = core.deduplicator;
+        settings = core.settings;
         accounts = core.accounts;
         shedder = path.shedder;
         parkedRequests = path.parkedRequests;
@@ -70,7 +77,9 @@ final class RequestDispatcher {
     void dispatchBatch(DirectBuffer buffer, int offset, int length) {
         batchClientId = Messages.wrapDecoder(batch, buffer, offset).clientId();
         batchUserId = batch.member();
+        senderAccounts = settings.getUsers().findAccounts(batchUserId);
         deduplicator.applyBatch(buffer, offset, length, batchHandler);
+        senderAccounts = null;
     }
 
     void dispatchRequest(long clientId, long requestId, DirectBuffer buffer, int offset) {
@@ -125,7 +134,7 @@ final class RequestDispatcher {
 
     /** The request for an unknown account is left to {@link #resolveAccount}. A parked replace of the order may change its terms. */
     private boolean isReduction(int accountIndex) {
-        AccountState account = accounts.findAccount(accountIndex);
+        AccountState account = findAccount(accountIndex);
         return account == null
                 || (shedder.isReduction(request, account)
                         && (account.queue == null || !account.queue.hasRequests(request.orderId)));
@@ -155,9 +164,17 @@ final class RequestDispatcher {
         }
     }
 
+    /** An account that the sender lacks counts as unknown. */
+    private @Nullable AccountState findAccount(int accountIndex) {
+        AccountState account = accounts.findAccount(accountIndex);
+        return account == null || senderAccounts == null || senderAccounts.containsAccount(accountIndex)
+                ? account
+                : null;
+    }
+
     /** Returns the account, or null after answering the request. */
     private @Nullable AccountState resolveAccount(int accountIndex, long clientId, long requestId) {
-        AccountState account = accounts.findAccount(accountIndex);
+        AccountState account = findAccount(accountIndex);
         if (account == null) {
             reportResult(clientId, requestId, Reason.UNKNOWN_ACCOUNT);
         }
