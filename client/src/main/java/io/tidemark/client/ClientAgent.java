@@ -149,7 +149,14 @@ final class ClientAgent implements CoreListener, AdminCaller {
             } else {
                 boolean isReduction =
                         liveOrders.recordReplace(account.name(), orderId, quantity, price, request.response);
-                backlogsByGateway.get(gateway).addReplace(request, route, orderId, isReduction);
+                backlogsByGateway
+                        .get(gateway)
+                        .addReplace(
+                                request,
+                                route,
+                                orderId,
+                                isReduction,
+                                () -> liveOrders.isReduction(account.name(), orderId, quantity, price));
             }
         };
         submit(new Submission(request.response, action, commandQuota));

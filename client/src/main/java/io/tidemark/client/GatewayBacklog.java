@@ -3,13 +3,13 @@ package io.tidemark.client;
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.client.flow.OrderBacklog;
 import io.tidemark.client.flow.WaitingRequest;
-import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Side;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a {@link MemberClient}'s requests to one gateway through an {@link OrderBacklog}. Only the I/O thread may call. */
@@ -45,29 +45,28 @@ final class GatewayBacklog {
 
     void addNewOrder(PendingRequests<?>.Request request, WaitingRequest.Route route, Order order) {
         if (checkRoom(request, capacity)) {
-            backlog.addOrder(new Entry(request, route, order.orderId()) {
-                @Override
-                protected boolean refuse() {
-                    if (!tryPassAsClose(order)) {
-                        return super.refuse();
-                    }
-                    send();
-                    return false;
-                }
-            });
+            backlog.addOrder(createEntry(request, route, order.orderId(), () -> tryPassAsClose(order)));
             sendDueRequests();
         }
     }
 
-    /** Adds a replace of an order whose terms are known. A reduction passes the backlog, but no earlier request of its own order. */
-    void addReplace(PendingRequests<?>.Request request, WaitingRequest.Route route, long orderId, boolean isReduction) {
+    /**
+     * Adds a replace of an order whose terms are known. A reduction passes the backlog, but no earlier request of its own order. A
+     * waiting replace is sent instead of being refused if {@code lowersQuantity} then returns true.
+     */
+    void addReplace(
+            PendingRequests<?>.Request request,
+            WaitingRequest.Route route,
+            long orderId,
+            boolean isReduction,
+            BooleanSupplier lowersQuantity) {
         if (!checkRoom(request, 2L * capacity)) {
             return;
         }
         if (isReduction && backlog.canPass(route.account(), orderId)) {
             request.sendTo(core);
         } else {
-            backlog.addReplace(new Entry(request, route, orderId));
+            backlog.addReplace(createEntry(request, route, orderId, lowersQuantity));
             sendDueRequests();
         }
     }
@@ -82,10 +81,12 @@ final class GatewayBacklog {
             WaitingRequest.Route route,
             long orderId) {
         if (backlog.canSend(route.engineGroup(), route.shardGroup()) || !backlog.canPass(route.account(), orderId)) {
-            addReplace(request, route, orderId, /* isReduction= */ false);
+            addReplace(request, route, orderId, /* isReduction= */ false, /* lowersQuantity= */ () -> false);
         } else if (checkRoom(request, 2L * capacity)) {
-            reduction.sendTo(core);
-            backlog.addReplace(new UnknownReplace(request, reduction.response, route, orderId));
+            var replace = new UnknownReplace(request, reduction, route, orderId);
+            backlog.addReplace(replace);
+            sendDueRequests();
+            replace.sendReduction();
         }
     }
 
@@ -125,6 +126,21 @@ final class GatewayBacklog {
     void failAll(IOException error) {
         closeError = error;
         sendAllRequests();
+    }
+
+    /** Returns an entry that is sent instead of being refused if {@code isSpared} then returns true. */
+    private Entry createEntry(
+            PendingRequests<?>.Request request, WaitingRequest.Route route, long orderId, BooleanSupplier isSpared) {
+        return new Entry(request, route, orderId) {
+            @Override
+            protected boolean refuse() {
+                if (!isSpared.getAsBoolean()) {
+                    return super.refuse();
+                }
+                send();
+                return false;
+            }
+        };
     }
 
     private void sendDueRequests() {
@@ -179,47 +195,59 @@ final class GatewayBacklog {
         }
     }
 
-    /** A replace that is left out if the gateway takes it as a reduction. */
+    /** A replace that is left out unless the gateway has refused it as a reduction, because otherwise both could apply. */
     private final class UnknownReplace extends Entry {
+        private final PendingRequests<OrderEvent>.Request reduction;
+        private final CompletableFuture<OrderEvent> response;
         private final CompletableFuture<?> outcome;
-        private boolean isApplied;
-        private boolean isNoReduction;
+        private boolean isReductionSent;
+        private boolean isFinished;
 
         UnknownReplace(
                 PendingRequests<OrderEvent>.Request request,
-                CompletableFuture<OrderEvent> reduction,
+                PendingRequests<OrderEvent>.Request reduction,
                 Route route,
                 long orderId) {
             super(request, route, orderId);
-            outcome = reduction.whenComplete((event, error) -> {
-                isApplied = event != null;
-                isNoReduction = error instanceof InvalidInputException;
-                if (isApplied) {
-                    request.response.complete(event);
+            this.reduction = reduction;
+            response = request.response;
+            outcome = reduction.response.whenComplete((event, error) -> {
+                if (event != null) {
+                    response.complete(event);
                 } else if (error instanceof OutcomeUnknownException) {
-                    request.response.completeExceptionally(error);
+                    response.completeExceptionally(error);
                 }
             });
         }
 
+        /** Sends the reduction, unless the replace has left the backlog. */
+        void sendReduction() {
+            if (!isReductionSent && !isFinished) {
+                isReductionSent = true;
+                reduction.sendTo(core);
+            }
+        }
+
         @Override
         protected boolean isReady() {
-            return outcome.isDone();
+            return !isReductionSent || outcome.isDone();
         }
 
         @Override
         protected void send() {
-            if (!isApplied) {
+            isFinished = true;
+            if (!isReductionSent || (outcome.isDone() && !response.isDone())) {
                 super.send();
+            } else {
+                refuse();
             }
         }
 
+        /** The response is the reduction's if that applies. */
         @Override
         protected boolean refuse() {
-            if (isNoReduction) {
-                return super.refuse();
-            }
-            send();
+            sendReduction();
+            var unused = outcome.whenComplete((event, error) -> response.completeExceptionally(overloadError));
             return false;
         }
     }

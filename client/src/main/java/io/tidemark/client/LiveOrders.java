@@ -71,6 +71,12 @@ final class LiveOrders {
                 && (previous == null || previous.isAnswered() || terms.isReductionOf(previous.terms()));
     }
 
+    /** Returns whether a replace only lowers the quantity of the terms that the events have shown. */
+    boolean isReduction(String account, long orderId, long quantity, BigDecimal price) {
+        LiveOrder order = orders.get(new Key(account, orderId));
+        return order != null && new Terms(quantity, price).isReductionOf(order.terms());
+    }
+
     /** After a gap in the events, any order may have ended. */
     void clearOrders() {
         orders.clear();

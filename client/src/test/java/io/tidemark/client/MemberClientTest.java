@@ -482,6 +482,42 @@ class MemberClientTest {
                 .containsExactly(FLOOD_ORDER_COUNT + 1L, FLOOD_ORDER_COUNT + 2L);
     }
 
+    /** B832: the gateway would apply both if the replace is a reduction. */
+    @Test
+    void replaceIsNotSentAgainBeforeItsReductionHasAResponse() throws Exception {
+        connectClient(group.createConfig());
+        grantWindow(0);
+
+        var response = client.replaceOrder("A1", 1, 9, BigDecimal.ONE);
+        var unused = client.cancelAllOrders("A1");
+
+        assertThat(listRequestsUpToMassCancel()).containsOnlyOnce(ReplaceOrderDecoder.TEMPLATE_ID);
+        leader.sendMessage(
+                new RequestResultEncoder(), result -> result.requestId(clientId).reason(Reason.INVALID_QUANTITY));
+        assertThatThrownBy(response::join).hasCauseInstanceOf(RequestNotSentException.class);
+    }
+
+    /** B831. The refused replace changes the price. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void overloadSparesAReductionBehindARefusedReplace(boolean isReductionWaiting) throws Exception {
+        connectWithRestingOrder();
+        grantWindow(/* requestCount= */ 100, /* closedGroups...= */ 1);
+        var refused = client.replaceOrder("A1", 1, 10, BigDecimal.TEN);
+        TimeUnit.NANOSECONDS.sleep(WaitLimit.MAX_WAIT_NS);
+        if (!isReductionWaiting) {
+            var unusedTrigger = placeOrders(2, 1, Effect.OPEN);
+            assertThatThrownBy(refused::join).hasCauseInstanceOf(RequestNotSentException.class);
+        }
+
+        var reduction = client.replaceOrder("A1", 1, 5, BigDecimal.ONE);
+        assertThatThrownBy(refused::join).hasCauseInstanceOf(RequestNotSentException.class);
+        var unused = client.cancelAllOrders("A1");
+
+        assertThat(listRequestsUpToMassCancel()).containsOnlyOnce(ReplaceOrderDecoder.TEMPLATE_ID);
+        assertThat(reduction).isNotDone();
+    }
+
     @Test
     void ordersFollowTheGrantedWindow() throws Exception {
         connectClient(group.createConfig());

@@ -43,7 +43,7 @@ public abstract class WaitingRequest {
         send();
     }
 
-    /** Returns false while the request waits for something besides the window. At the wait's limit it is sent regardless. */
+    /** Returns false while the request waits for something besides the window. At the wait's limit it leaves the backlog regardless. */
     protected boolean isReady() {
         return true;
     }
