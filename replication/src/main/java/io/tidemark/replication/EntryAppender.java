@@ -10,7 +10,6 @@ import io.tidemark.replication.log.ReplicatedLog;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.ObjLongConsumer;
-import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayQueue;
 
 /** Decides when a leader appends an entry: for input, a read barrier or a deadline. Lives for one term. */
@@ -36,7 +35,9 @@ final class EntryAppender {
     private final LongArrayQueue unappliedPositions = new LongArrayQueue();
 
     private final ObjLongConsumer<EntryStage> stageRecorder;
-    private long oldestCommandNs;
+    /** When a poll first saw the input of the next entry, or {@link Long#MAX_VALUE}. */
+    private long firstInputNs = Long.MAX_VALUE;
+
     private long appendedCount;
     private long appliedCount;
     private boolean isEntryRequested = true;
@@ -65,13 +66,6 @@ final class EntryAppender {
         return appliedCount > 0;
     }
 
-    void addCommand(DirectBuffer buffer, int offset, int length) {
-        if (records.getCommandByteCount() == 0) {
-            oldestCommandNs = environment.clock().nanoTime();
-        }
-        records.addCommand(buffer, offset, length);
-    }
-
     /** Records the stages of the oldest unrecorded entry, which has been applied from {@code applyStartNs} until now. */
     void recordStages(long applyStartNs) {
         stageRecorder.accept(EntryStage.COMMIT, applyStartNs - appendTimesNs.pollLong());
@@ -87,19 +81,18 @@ final class EntryAppender {
         return true;
     }
 
-    /** Appends an entry if one is due, and returns whether it did. */
-    boolean tryAppendEntry(long nowNs, ChannelTransport channels) {
-        boolean isDue = nowNs >= getDueTimeNs() && (log.canAppend() || canAppendFullEntry());
-        if (isDue) {
-            appendEntry(nowNs, channels);
+    /** Appends an entry if one is due, and then any further full ones. Returns whether it appended. */
+    boolean tryAppendEntries(long nowNs, ChannelTransport channels) {
+        if (!records.isEmpty()) {
+            firstInputNs = Math.min(firstInputNs, nowNs);
         }
-        return isDue;
-    }
-
-    void appendFullEntries(long nowNs, ChannelTransport channels) {
-        while (canAppendFullEntry()) {
-            appendEntry(nowNs, channels);
+        if (nowNs < getDueTimeNs() || !(log.canAppend() || canAppendFullEntry())) {
+            return false;
         }
+        do {
+            appendEntry(nowNs, channels);
+        } while (canAppendFullEntry());
+        return true;
     }
 
     private boolean canAppendFullEntry() {
@@ -109,8 +102,9 @@ final class EntryAppender {
     }
 
     private void appendEntry(long nowNs, ChannelTransport channels) {
-        if (records.getCommandByteCount() > 0 && oldestCommandNs >= lastAppendNs) {
-            stageRecorder.accept(EntryStage.QUEUE, nowNs - oldestCommandNs);
+        if (firstInputNs != Long.MAX_VALUE) {
+            stageRecorder.accept(EntryStage.QUEUE, nowNs - firstInputNs);
+            firstInputNs = Long.MAX_VALUE;
         }
         appendTimesNs.addLong(nowNs);
         unappliedPositions.addLong(records.getStartPosition());
@@ -131,9 +125,12 @@ final class EntryAppender {
         lastAppendNs = nowNs;
     }
 
-    /** Returns when {@link #tryAppendEntry} succeeds if nothing else happens. */
+    /** Returns when {@link #tryAppendEntries} succeeds if nothing else happens. */
     long getDeadlineNs() {
-        return log.canAppend() ? getDueTimeNs() : Math.max(getDueTimeNs(), log.getNextAppendTimeNs());
+        long dueTimeNs = getDueTimeNs();
+        return dueTimeNs == Long.MAX_VALUE || canAppendFullEntry()
+                ? dueTimeNs
+                : Math.max(dueTimeNs, log.getNextAppendTimeNs());
     }
 
     /** Notes an applied entry of this term. Both arguments are log times. */

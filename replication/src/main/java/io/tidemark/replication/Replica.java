@@ -123,7 +123,7 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         if (leader == null || leader.getRecords().getCommandByteCount() >= config.maxPendingCommandBytes()) {
             return false;
         }
-        leader.addCommand(buffer, offset, length);
+        leader.getRecords().addCommand(buffer, offset, length);
         if (getStateMachine() instanceof CommandForwarder forwarder) {
             forwarder.forwardCommand(buffer, offset, length, forwardingSink);
         }
@@ -147,23 +147,30 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
      * @return the clock time by which to call again, or {@link Long#MAX_VALUE}
      */
     public long poll() {
-        while (true) {
-            long deadlineNs = log.poll();
-            if (extension != null && !log.isApplying()) {
-                deadlineNs = Math.min(deadlineNs, extension.poll());
-            }
-            if (appender == null) {
-                return deadlineNs;
-            }
-            long nowNs = environment.clock().nanoTime();
-            appender.getRecords().setAcceptsMessages(extension == null || !isLeader() || !extension.isSaturated());
-            deadlineNs = Math.min(deadlineNs, channels.poll(nowNs));
-            if (!appender.tryAppendEntry(nowNs, channels)) {
-                return Math.min(deadlineNs, appender.getDeadlineNs());
-            }
-            // Each pass also applies an entry, so the next one replicates the whole backlog and is the last.
-            appender.appendFullEntries(nowNs, channels);
+        return Math.min(replicateEntries(), applyEntries());
+    }
+
+    /** The first step of {@link #poll}, for which commits wait. A loop runs it for all its replicas before any of them applies. */
+    public long replicateEntries() {
+        long deadlineNs = log.replicateEntries();
+        // An engine commits the forwarded commands while this group commits their requests.
+        return appender == null
+                ? deadlineNs
+                : Math.min(deadlineNs, channels.poll(environment.clock().nanoTime()));
+    }
+
+    /** The second step of {@link #poll}: applies committed entries, and sends their messages to other groups. */
+    public long applyEntries() {
+        long deadlineNs = log.deliverEntries();
+        if (extension != null && !log.isApplying()) {
+            deadlineNs = Math.min(deadlineNs, extension.poll());
         }
+        if (appender == null) {
+            return deadlineNs;
+        }
+        appender.getRecords().setAcceptsMessages(extension == null || !isLeader() || !extension.isSaturated());
+        deadlineNs = Math.min(deadlineNs, channels.poll(environment.clock().nanoTime()));
+        return Math.min(deadlineNs, appender.getDeadlineNs());
     }
 
     /** Returns whether a background thread owns the state. Meanwhile only {@link #poll} and the network events may be called. */
@@ -344,8 +351,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     private final class LogHost implements ReplicatedLog.Host {
         @Override
         public boolean tryAppendEntry() {
-            EntryAppender leader = getEstablishedAppender();
-            return leader != null && leader.tryAppendEntry(environment.clock().nanoTime(), channels);
+            return appender != null
+                    && appender.tryAppendEntries(environment.clock().nanoTime(), channels);
         }
 
         @Override

@@ -15,6 +15,7 @@ import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.log.ReplicatedLog;
 import io.tidemark.server.access.Authenticator;
 import io.tidemark.server.access.ScopedRequests;
+import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -59,6 +60,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
     private final ReplicaLoop loop;
     private final Resources resources;
     private final Agent agent;
+    private final WalWriter walWriter;
     private final RoleService service;
     private final Authenticator authenticator;
     private @Nullable FixListener fixListener;
@@ -77,6 +79,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         this.loop = loop;
         config = settings.node();
         agent = new Agent(loop.getEventLoop(), failureHandler);
+        walWriter = process.sharedLog().createWriter(config.id(), loop.getSyncListener());
         service = openService(loop.getRouter().createNetwork(config.id()));
         service.setRestoreCondition(process.restoreRequirement()::isActive);
         service.setGrowthLimit(process.memory().getGrowthLimit());
@@ -92,6 +95,14 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                 throw new UncheckedIOException(error);
             }
         });
+    }
+
+    /** Does what commits wait for. {@link #poll} follows in the same iteration. */
+    void startPoll(long nowNs) {
+        if (walWriter.hasUnreadSync()) {
+            agent.beginInput();
+        }
+        agent.startPoll(nowNs);
     }
 
     @Override
@@ -149,7 +160,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                 disk,
                 new SplittableRandom(),
                 ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime,
-                process.sharedLog().createWriter(config.id(), agent::wakeUp));
+                walWriter);
         if (settings.topology().layout().getRole(config.getGroup()) == Role.LEDGER) {
             Files.createDirectories(config.getArchiveDirectory());
             disk.syncDirectory();
@@ -199,7 +210,8 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         var nodeListener = resources.add(
                 new NodeListener(agent, process.tlsContext(), loop.getConnections(), clients, process.inputBudget()));
         Replica<?> replica = service.getReplica();
-        agent.addPoller(nowNs -> replica.poll());
+        agent.setUrgentPoller(nowNs -> replica.replicateEntries());
+        agent.addPoller(nowNs -> replica.applyEntries());
         if (service.getRole() != Role.LEDGER) {
             agent.addPoller(new OrderCapacityPublisher(service, this::computeCapacity));
         }

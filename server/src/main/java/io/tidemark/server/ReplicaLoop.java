@@ -34,10 +34,12 @@ final class ReplicaLoop {
     private final boolean hasOwnCore;
     private final boolean hasRemotePeers;
     private final EventLoop loop;
+    private final Runnable syncListener;
     private final TcpNetwork connections;
     private final MessageRouter router;
     private final List<ReplicaSupervisor> supervisors = new ArrayList<>();
     private List<HostedReplica> formerLeaders = List.of();
+    private boolean hasSpareCapacity;
     private long nextStrategyNs;
     private long stopTimeNs = Poller.NO_DEADLINE;
 
@@ -53,6 +55,7 @@ final class ReplicaLoop {
         Topology topology = replicaSettings.get(0).topology();
         SharedLog sharedLog = process.sharedLog();
         loop = process.resources().add(new EventLoop());
+        syncListener = loop::wakeUp;
         ReplicaDefinition firstReplica = replicaSettings.get(0).node();
         role = topology.layout().getRole(firstReplica.getGroup());
         int threadCount = topology.getProcessOf(address).loops().size() + 1;
@@ -71,10 +74,7 @@ final class ReplicaLoop {
                 loop);
         SharedConnections shared = process.sharedConnections();
         router = new MessageRouter(loop, routes, shared.createNetwork(routes, connections), routersByReplica);
-        loop.addPoller(nowNs -> {
-            router.drainInbox();
-            return Poller.NO_DEADLINE;
-        });
+        loop.addPoller(this::replicateEntries);
         for (NodeSettings settings : replicaSettings) {
             var supervisor = new ReplicaSupervisor(settings, process, this);
             supervisors.add(supervisor);
@@ -120,6 +120,11 @@ final class ReplicaLoop {
         return loop;
     }
 
+    /** Returns what the write-ahead log calls after a sync. The replicas share it, so that one iteration serves all of them. */
+    Runnable getSyncListener() {
+        return syncListener;
+    }
+
     TcpNetwork getConnections() {
         return connections;
     }
@@ -142,12 +147,27 @@ final class ReplicaLoop {
         return supervisors.stream().map(ReplicaSupervisor::getReplica).filter(Objects::nonNull);
     }
 
+    /** Lets new entries and acknowledgements leave before any replica applies, unless packets are too costly for two writes an iteration. */
+    private long replicateEntries(long nowNs) {
+        router.drainInbox();
+        for (int i = 0; i < supervisors.size(); i++) {
+            supervisors.get(i).startPoll(nowNs);
+        }
+        process.sharedLog().flush();
+        if (hasSpareCapacity) {
+            connections.flush();
+            router.wakeReceivers();
+        }
+        return Poller.NO_DEADLINE;
+    }
+
     private void updateWaitStrategy() {
         boolean isNetworkSlow = hasRemotePeers && streamRunningReplicas().anyMatch(HostedReplica::isNetworkSlow);
         if (isNetworkSlow) {
             process.sharedConnections().markNetworkSlow();
         }
-        loop.setWaitStrategy(WaitStrategy.selectStrategy(role == Role.GATEWAY, hasOwnCore && !isNetworkSlow));
+        hasSpareCapacity = hasOwnCore && !isNetworkSlow;
+        loop.setWaitStrategy(WaitStrategy.selectStrategy(role == Role.GATEWAY, hasSpareCapacity));
     }
 
     private long pollStop(long nowNs) {

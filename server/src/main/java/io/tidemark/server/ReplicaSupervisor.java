@@ -77,6 +77,13 @@ final class ReplicaSupervisor implements LeaderBalancer.Group, Poller, AutoClose
         return replica;
     }
 
+    /** Does what commits wait for. {@link #poll} follows in the same iteration. */
+    void startPoll(long nowNs) {
+        if (replica != null) {
+            replica.startPoll(nowNs);
+        }
+    }
+
     @Override
     public long poll(long nowNs) {
         if (eventLoop.getIterationCount() < portReleaseIteration) {

@@ -49,6 +49,7 @@ final class SharedLog implements AutoCloseable {
     private final Thread thread = Worker.createThreadFactory("write-ahead-log").newThread(this::writeBatches);
     private final Consumer<Throwable> failureHandler;
     private volatile int pendingCore = -1;
+    private volatile boolean isIdle;
     private volatile boolean isStopped;
     private volatile boolean hasFailed;
 
@@ -83,7 +84,7 @@ final class SharedLog implements AutoCloseable {
 
     /** Starts a sync unless one is running. A loop calls it after all its replicas have appended. */
     void flush() {
-        if (log.hasPendingFrames()) {
+        if (isIdle && log.hasPendingFrames()) {
             LockSupport.unpark(thread);
         }
     }
@@ -191,6 +192,15 @@ final class SharedLog implements AutoCloseable {
         var unused = retirements.schedule(task, delaySeconds, TimeUnit.SECONDS);
     }
 
+    /** A loop that appends after the check sees {@link #isIdle}, because both variables are volatile. */
+    private void awaitFrames() {
+        isIdle = true;
+        if (!log.hasPendingFrames()) {
+            LockSupport.park(this);
+        }
+        isIdle = false;
+    }
+
     private void writeBatches() {
         try {
             while (!isStopped) {
@@ -202,7 +212,7 @@ final class SharedLog implements AutoCloseable {
                 if (log.writeBatch()) {
                     syncTimes.recordLatency(System.nanoTime() - startNs);
                 } else {
-                    LockSupport.park(this);
+                    awaitFrames();
                 }
             }
         } catch (IOException | RuntimeException | Error error) {

@@ -143,8 +143,7 @@ final class ChannelLink {
     /** Sends what is due and returns the next deadline. */
     long poll(long nowNs, long congestionMask) {
         clocks.advanceTime(nowNs);
-        // Most links of a busy leader have nothing to do in most polls. Both positions only grow, so their sum shows a
-        // change.
+        // Both positions only grow, so their sum shows a change.
         long positionSum = context.state().getSentPosition(peerGroup) + receiver.getCommittedPosition();
         if (nowNs >= nextPollNs || positionSum != polledPositionSum || congestionMask != sentCongestionMask) {
             polledPositionSum = positionSum;

@@ -6,6 +6,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.agrona.DirectBuffer;
 
 /** The replicated half of one group's channels. It changes only while an entry is applied. */
@@ -33,6 +34,9 @@ public final class ChannelState implements Outbox {
     private final Backlog[] usedBacklogs;
     private int usedBacklogCount;
 
+    /** The groups whose sent or received position has grown since the leader last cleared this. Not replicated. */
+    private final BitSet changedGroups = new BitSet();
+
     public ChannelState(int groupCount) {
         backlogs = new Backlog[groupCount];
         Arrays.setAll(backlogs, group -> new Backlog());
@@ -50,6 +54,7 @@ public final class ChannelState implements Outbox {
             usedBacklogs[usedBacklogCount++] = backlogs[group];
         }
         backlogs[group].appendFrame(buffer, offset, length);
+        changedGroups.set(group);
     }
 
     @Override
@@ -100,6 +105,7 @@ public final class ChannelState implements Outbox {
 
     public void advanceReceivedPosition(int group, int length) {
         receivedPositions[group] += length;
+        changedGroups.set(group);
     }
 
     /** Discards the messages before {@code position}, which {@code group} has committed. */
@@ -131,6 +137,12 @@ public final class ChannelState implements Outbox {
             stalled[group] = input.readBoolean();
             receivedPositions[group] = input.readLong();
         }
+    }
+
+    /** Adds the groups whose sent or received position has grown since the previous call to {@code target}. */
+    void moveChangedGroups(BitSet target) {
+        target.or(changedGroups);
+        changedGroups.clear();
     }
 
     Backlog getBacklog(int group) {

@@ -48,6 +48,13 @@ public final class ChannelTransport implements Network.Listener {
     private final BitSet congestedGroups = new BitSet();
     private final @Nullable PeerLeader[] peerLeaders;
     private final @Nullable ChannelLink[] links;
+    /** The groups whose links have had an event since the last poll. The others are polled only at {@link #nextScanNs}. */
+    private final BitSet dueGroups = new BitSet();
+
+    /** The groups from which a packet has arrived since the last entry. */
+    private final BitSet acknowledgingGroups = new BitSet();
+
+    private long nextScanNs = Long.MIN_VALUE;
     private @Nullable LeaderContext context;
     private int leaderReplica = ReplicatedLog.NO_LEADER;
     private long presenceEndNs = Long.MIN_VALUE;
@@ -97,6 +104,7 @@ public final class ChannelTransport implements Network.Listener {
     /** Makes a leader find the leader of {@code group} without waiting for the first message to it. */
     public void openChannel(int group) {
         opened[group] = true;
+        dueGroups.set(group);
     }
 
     /** Makes {@code group}, one of the last 64, count as congested at all peers while the channel to it is. */
@@ -122,6 +130,7 @@ public final class ChannelTransport implements Network.Listener {
         ChannelPacket packet = ChannelPacket.allocate(ChannelPacket.MAX_PAYLOAD_LENGTH);
         context = new LeaderContext(term, config, state, input, watcher, network, packet, counters);
         loopbackPosition = state.getReceivedPosition(localGroup);
+        nextScanNs = Long.MIN_VALUE;
     }
 
     public void stopLeading() {
@@ -137,27 +146,34 @@ public final class ChannelTransport implements Network.Listener {
             return Long.MAX_VALUE;
         }
         pollLoopback(leader);
+        leader.state().moveChangedGroups(dueGroups);
         long relayedMask = computeRelayedMask();
+        // The congested groups are rebuilt from the polled links, so a congestion makes all links due.
+        if (nowNs >= nextScanNs || !congestedGroups.isEmpty()) {
+            nextScanNs = Long.MAX_VALUE;
+            dueGroups.set(0, links.length);
+        }
         long receivedMask = 0;
         congestedGroups.clear();
-        long deadlineNs = Long.MAX_VALUE;
-        for (int group = 0; group < links.length; group++) {
+        for (int group = dueGroups.nextSetBit(0); group >= 0; group = dueGroups.nextSetBit(group + 1)) {
             if (links[group] != null || (group != localGroup && isInUse(group, leader.state()))) {
                 ChannelLink link = getOrCreateLink(group, leader);
-                deadlineNs = Math.min(deadlineNs, link.poll(nowNs, relayedMask));
+                nextScanNs = Math.min(nextScanNs, link.poll(nowNs, relayedMask));
                 congestedGroups.set(group, link.isCongested());
                 receivedMask |= link.getReceivedCongestionMask(nowNs);
             }
         }
+        dueGroups.clear();
         for (; receivedMask != 0; receivedMask &= receivedMask - 1) {
             congestedGroups.set(Math.max(0, links.length - 1 - Long.numberOfTrailingZeros(receivedMask)));
         }
-        return relayedMask == computeRelayedMask() ? deadlineNs : nowNs;
+        nextScanNs = relayedMask == computeRelayedMask() ? nextScanNs : nowNs;
+        return nextScanNs;
     }
 
     /** Passes a command to the log of {@code group} with the next packet, at most once and outside the channel. */
     public void forwardCommand(int group, DirectBuffer buffer, int offset, int length) {
-        ChannelLink link = links[group];
+        ChannelLink link = markLinkDue(group);
         if (link != null) {
             link.forwardCommand(buffer, offset, length);
         }
@@ -165,11 +181,15 @@ public final class ChannelTransport implements Network.Listener {
 
     /** Adds the acknowledgements that do not justify an entry of their own. Call it when an entry is due anyway. */
     public void logDeferredAcks() {
-        for (ChannelLink link : links) {
+        for (int group = acknowledgingGroups.nextSetBit(0);
+                group >= 0;
+                group = acknowledgingGroups.nextSetBit(group + 1)) {
+            ChannelLink link = links[group];
             if (link != null) {
                 link.logDeferredAck();
             }
         }
+        acknowledgingGroups.clear();
     }
 
     /** Handles a packet from another group, or a {@link RelayEnvelope} from this one. */
@@ -185,7 +205,7 @@ public final class ChannelTransport implements Network.Listener {
             return;
         }
         if (receivedPacket.hasFlag(ChannelPacket.PRESENCE)) {
-            ChannelLink link = links[ReplicaIds.getGroup(sourceNode)];
+            ChannelLink link = markLinkDue(ReplicaIds.getGroup(sourceNode));
             if (link != null) {
                 link.onPresence(receivedPacket);
             }
@@ -215,6 +235,8 @@ public final class ChannelTransport implements Network.Listener {
 
     private void onPacket(int node, int arrivalRoute) {
         int group = ReplicaIds.getGroup(node);
+        dueGroups.set(group);
+        acknowledgingGroups.set(group);
         if (context != null && !getOrCreateLink(group, context).checkPositions(receivedPacket)) {
             return;
         }
@@ -230,7 +252,7 @@ public final class ChannelTransport implements Network.Listener {
 
     @Override
     public void onConnected(int node) {
-        ChannelLink link = links[ReplicaIds.getGroup(node)];
+        ChannelLink link = markLinkDue(ReplicaIds.getGroup(node));
         if (link != null) {
             link.onConnected(node);
         }
@@ -238,10 +260,16 @@ public final class ChannelTransport implements Network.Listener {
 
     @Override
     public void onDisconnected(int node) {
-        ChannelLink link = links[ReplicaIds.getGroup(node)];
+        ChannelLink link = markLinkDue(ReplicaIds.getGroup(node));
         if (link != null) {
             link.onDisconnected(node);
         }
+    }
+
+    /** Has the next poll serve {@code group}, and returns its link if there is one. */
+    private @Nullable ChannelLink markLinkDue(int group) {
+        dueGroups.set(group);
+        return links[group];
     }
 
     private long computeRelayedMask() {

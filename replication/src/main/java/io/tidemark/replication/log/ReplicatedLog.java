@@ -41,12 +41,20 @@ public interface ReplicatedLog extends Network.Listener {
     void append(DirectBuffer buffer, int offset, int length);
 
     /**
-     * Runs disk completions and timers, sends messages and delivers committed entries.
+     * Runs {@link #replicateEntries} and then {@link #deliverEntries}. A host with several logs calls the former for all of them first.
      *
      * @return the clock time of the next timer, which is not in the future if work remains
      * @throws io.tidemark.replication.io.StorageException if the replica must stop
      */
-    long poll();
+    default long poll() {
+        return Math.min(replicateEntries(), deliverEntries());
+    }
+
+    /** The first step of {@link #poll}, for which commits wait: disk completions, timers, appends and messages to the peers. */
+    long replicateEntries();
+
+    /** The second step of {@link #poll}: delivers committed entries. */
+    long deliverEntries();
 
     /** Returns whether a background thread is delivering entries. Until it has finished, no other may touch the host's state. */
     boolean isApplying();
@@ -112,10 +120,7 @@ public interface ReplicatedLog extends Network.Listener {
          */
         void onLeaderChange(int leaderReplica, long term);
 
-        /**
-         * Lets a leader append its next entry before committed ones are delivered, so that its syncs overlap their
-         * application. Returns whether it appended.
-         */
+        /** Lets a leader append the entries that are due, so that they leave in this poll. Returns whether it appended. */
         default boolean tryAppendEntry() {
             return false;
         }

@@ -21,6 +21,8 @@ public final class Agent implements LoopContext, Poller {
     private volatile boolean isSignalled;
     private long deadlineNs = Long.MIN_VALUE;
     private boolean hasFailed;
+    private Poller urgentPoller = nowNs -> NO_DEADLINE;
+    private boolean isPollDue;
 
     /** {@code failureHandler} runs on the loop before the agent's sockets are closed, and may throw to end the loop. */
     public Agent(EventLoop loop, Consumer<Throwable> failureHandler) {
@@ -59,7 +61,12 @@ public final class Agent implements LoopContext, Poller {
         loop.wakeUp();
     }
 
-    /** While {@code condition} holds, only the first poller runs, and tasks and sockets wait. Only that poller may change it. */
+    /** Sets the work that precedes the pollers, and that {@link #startPoll} does ahead of other agents' pollers. */
+    public void setUrgentPoller(Poller poller) {
+        urgentPoller = poller;
+    }
+
+    /** While {@code condition} holds, only the urgent and the first poller run, and tasks and sockets wait. Only those two may change it. */
     public void suspendWhile(BooleanSupplier condition) {
         isSuspended = condition;
     }
@@ -92,17 +99,31 @@ public final class Agent implements LoopContext, Poller {
         return hasFailed;
     }
 
-    @Override
-    public long poll(long nowNs) {
-        if (hasFailed) {
-            return NO_DEADLINE;
+    /** Runs the urgent poller if this agent has input or a deadline. {@link #poll} follows in the same iteration. */
+    public void startPoll(long nowNs) {
+        if (hasFailed || isPollDue) {
+            return;
         }
         if (isSignalled) {
             isSignalled = false;
         } else if (nowNs < deadlineNs) {
-            return deadlineNs;
+            return;
         }
-        deadlineNs = NO_DEADLINE;
+        isPollDue = true;
+        try {
+            deadlineNs = urgentPoller.poll(nowNs);
+        } catch (RuntimeException | AssertionError failure) {
+            fail(failure);
+        }
+    }
+
+    @Override
+    public long poll(long nowNs) {
+        startPoll(nowNs);
+        if (hasFailed || !isPollDue) {
+            return hasFailed ? NO_DEADLINE : deadlineNs;
+        }
+        isPollDue = false;
         try {
             for (int i = 0; i < pollers.size(); i++) {
                 deadlineNs = Math.min(deadlineNs, pollers.get(i).poll(nowNs));
@@ -121,7 +142,7 @@ public final class Agent implements LoopContext, Poller {
     }
 
     /** Makes the pollers due, and returns false if the agent has failed. */
-    boolean beginInput() {
+    public boolean beginInput() {
         deadlineNs = Long.MIN_VALUE;
         return !hasFailed;
     }

@@ -35,6 +35,25 @@ class AgentTest {
         }
     }
 
+    @Test
+    void urgentPollerRunsOnceBeforeThePollersAndKeepsItsDeadline() throws IOException {
+        try (var loop = new EventLoop()) {
+            var agent = new Agent(loop, failure -> calls.add("failure"));
+            agent.setUrgentPoller(nowNs -> Math.min(nowNs + 10, recordPoll("urgent poller")));
+            agent.addPoller(nowNs -> recordPoll("poller"));
+
+            agent.startPoll(0);
+            assertThat(calls).containsExactly("urgent poller");
+            assertThat(agent.poll(1)).isEqualTo(10);
+            agent.startPoll(8);
+            assertThat(agent.poll(9)).isEqualTo(10);
+            assertThat(calls).containsExactly("urgent poller", "poller");
+
+            assertThat(agent.poll(10)).isEqualTo(20);
+            assertThat(calls).containsExactly("urgent poller", "poller", "urgent poller", "poller");
+        }
+    }
+
     private long recordPoll(String name) {
         calls.add(name);
         return Poller.NO_DEADLINE;

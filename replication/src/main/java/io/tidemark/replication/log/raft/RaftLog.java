@@ -130,14 +130,14 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public long poll() {
+    public long replicateEntries() {
         disk.pollCompletions();
         context.log.pollSharedSyncs();
         long nowNs = clock.nanoTime();
         pollMonitor(nowNs);
         long deadlineNs = recovery.isTermKnown() ? pollRole(nowNs) : recovery.poll(nowNs);
         reportLeader();
-        if (leader != null && applier.getAppliedIndex() + 1 == context.getCommitIndex() && host.tryAppendEntry()) {
+        if (leader != null && host.tryAppendEntry()) {
             deadlineNs = leader.poll(clock.nanoTime());
         }
         localDelays.recordSyncProgress(nowNs);
@@ -148,9 +148,13 @@ public final class RaftLog implements ReplicatedLog {
         context.sender.flushMessages();
         scheduleCheckpoint(nowNs);
         context.log.startSync();
-        if (pollApplier(nowNs)) {
-            deadlineNs = nowNs;
-        }
+        return Math.min(deadlineNs, peerMonitor.getNextRoundNs());
+    }
+
+    @Override
+    public long deliverEntries() {
+        long nowNs = clock.nanoTime();
+        long deadlineNs = pollApplier(nowNs) ? nowNs : Long.MAX_VALUE;
         context.applyLag.recordCommit(context.getCommitIndex());
         context.applyLag.recordApply(applier.getAppliedIndex());
         if (isReplaying) {
@@ -160,7 +164,7 @@ public final class RaftLog implements ReplicatedLog {
             reportLeader();
             deadlineNs = nowNs;
         }
-        return Math.min(deadlineNs, peerMonitor.getNextRoundNs());
+        return deadlineNs;
     }
 
     @Override

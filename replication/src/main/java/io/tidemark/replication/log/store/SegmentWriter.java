@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentWriter implements Disk.Task {
     /** A sync costs as much as 250 KiB more in one write, and delays the shared log meanwhile (journal/shared-nodes.md). */
-    private static final int CHECKPOINT_BYTES = 512 << 10;
+    private static final int CHECKPOINT_BYTES = 1 << 20;
 
     private static final int MAX_FRAME_BYTES = 64 << 10;
 

@@ -17,6 +17,7 @@ public final class WalWriter {
     private long lastBatchNumber;
     private long lastLogPosition;
     private long syncedLogPosition;
+    private long reportedLogPosition;
 
     /** Where the oldest batch starts that has bytes which the replica's segments lack. */
     private volatile long retainedPosition = NOTHING_RETAINED;
@@ -53,11 +54,13 @@ public final class WalWriter {
 
     /** Returns the log position up to which the appended bytes are durable. */
     public long readSyncedLogPosition() {
-        long batchNumber = log.getSyncedBatchNumber();
-        if (batchNumber >= previousBatchNumber) {
-            syncedLogPosition = batchNumber >= lastBatchNumber ? lastLogPosition : previousLogPosition;
-        }
-        return syncedLogPosition;
+        reportedLogPosition = updateSyncedLogPosition();
+        return reportedLogPosition;
+    }
+
+    /** Returns whether {@link #readSyncedLogPosition} would return more than it did last. */
+    public boolean hasUnreadSync() {
+        return reportedLogPosition != updateSyncedLogPosition();
     }
 
     /** Returns whether the log needs the space of this replica's frames soon. */
@@ -102,14 +105,22 @@ public final class WalWriter {
         if (batchNumber == lastBatchNumber) {
             return false;
         }
-        readSyncedLogPosition();
+        updateSyncedLogPosition();
         previousBatchNumber = lastBatchNumber;
         previousLogPosition = lastLogPosition;
         lastBatchNumber = batchNumber;
         return true;
     }
 
-    void notifySynced() {
-        onSynced.run();
+    Runnable getSyncListener() {
+        return onSynced;
+    }
+
+    private long updateSyncedLogPosition() {
+        long batchNumber = log.getSyncedBatchNumber();
+        if (batchNumber >= previousBatchNumber) {
+            syncedLogPosition = batchNumber >= lastBatchNumber ? lastLogPosition : previousLogPosition;
+        }
+        return syncedLogPosition;
     }
 }

@@ -39,7 +39,7 @@ public final class WriteAheadLog {
 
     private static final class Batch {
         final ByteBuffer bytes;
-        final List<WalWriter> writers = new ArrayList<>();
+        final List<Runnable> listeners = new ArrayList<>();
         long number;
         long position;
         int length;
@@ -83,7 +83,7 @@ public final class WriteAheadLog {
         disk.syncDirectory();
     }
 
-    /** {@code onSynced} is called on the thread of {@link #writeBatch}, after a sync that included this writer's bytes. */
+    /** {@code onSynced} is called on the thread of {@link #writeBatch} after a sync that included this writer's bytes: once for all writers that share it. */
     public synchronized WalWriter createWriter(int replicaId, Runnable onSynced) {
         var writer = new WalWriter(this, replicaId, onSynced);
         writers.add(writer);
@@ -123,10 +123,10 @@ public final class WriteAheadLog {
         file.sync();
         batch.bytes.clear();
         syncedBatchNumber = batch.number;
-        for (int i = 0; i < batch.writers.size(); i++) {
-            batch.writers.get(i).notifySynced();
+        for (int i = 0; i < batch.listeners.size(); i++) {
+            batch.listeners.get(i).run();
         }
-        batch.writers.clear();
+        batch.listeners.clear();
     }
 
     /** Returns the number of syncs so far. */
@@ -151,8 +151,8 @@ public final class WriteAheadLog {
                 batch.bytes, batch.length, generation, writer.getReplicaId(), segmentSequence, fileOffset, length);
         batch.bytes.put(batch.length + WalFrame.HEADER_LENGTH, content, offset, length);
         batch.length = newLength;
-        if (writer.joinBatch(batch.number, batch.position)) {
-            batch.writers.add(writer);
+        if (writer.joinBatch(batch.number, batch.position) && !batch.listeners.contains(writer.getSyncListener())) {
+            batch.listeners.add(writer.getSyncListener());
             hasPendingFrames = true;
         }
         return true;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,27 @@ class WriteAheadLogTest {
             stores.add(new SegmentStore(disk, new SnapshotStore(disk), CONFIG, writer));
         }
         finishDiskTasks();
+    }
+
+    @Test
+    void syncCallsASharedListenerOnceAndStaysUnreadUntilEachWriterReadsIt() throws IOException {
+        var callCount = new AtomicInteger();
+        Runnable listener = callCount::incrementAndGet;
+        WalWriter first = log.createWriter(2, listener);
+        WalWriter second = log.createWriter(3, listener);
+        first.tryAppend(0, 0, new byte[8], 0, 8, 8);
+        second.tryAppend(0, 0, new byte[8], 0, 8, 8);
+        assertThat(first.hasUnreadSync()).isFalse();
+
+        log.writeBatch();
+        second.tryAppend(0, 8, new byte[8], 0, 8, 16);
+
+        assertThat(callCount).hasValue(1);
+        assertThat(first.readSyncedLogPosition()).isEqualTo(8);
+        assertThat(first.hasUnreadSync()).isFalse();
+        assertThat(second.hasUnreadSync())
+                .as("an append does not hide the sync")
+                .isTrue();
     }
 
     @Test

@@ -25,6 +25,7 @@ public final class Leader {
     private final Recovery recovery;
     private final Applier applier;
     private final SnapshotTransfer snapshotTransfer;
+    private final PeerMonitor monitor;
     private final Pipeline pipeline;
     private final FailureDetector quorumDetector;
     private final Membership membership;
@@ -52,6 +53,7 @@ public final class Leader {
         this.recovery = recovery;
         this.applier = applier;
         this.snapshotTransfer = snapshotTransfer;
+        this.monitor = monitor;
         pipeline = new Pipeline(context, nowNs);
         quorumDetector = new FailureDetector(context, context.responseTimeoutNs, nowNs);
         membership = new Membership(context, recovery, pipeline, monitor);
@@ -192,14 +194,19 @@ public final class Leader {
         nextHeartbeatNs = nowNs;
     }
 
-    /** Any follower that has the whole log replaces a chosen successor that has stopped responding. */
+    /** Any follower that has the whole log replaces a chosen successor that has stopped responding, preferably one that does not decline. */
     private ReplicationStream selectSuccessorStream(long nowNs) {
         boolean isChoiceValid = chosenSuccessor != LogConfig.NO_REPLICA
                 && nowNs < handoverDeadlineNs - context.responseTimeoutNs + context.config.electionTimeoutNs() / 2;
         if (isChoiceValid) {
             return pipeline.getStream(chosenSuccessor);
         }
-        return pipeline.getPrimary().isReadyToLead(nowNs) ? pipeline.getPrimary() : pipeline.getStandby();
+        ReplicationStream primary = pipeline.getPrimary();
+        ReplicationStream standby = pipeline.getStandby();
+        boolean prefersStandby = monitor.declinesLeadership(primary.getFollower())
+                && !monitor.declinesLeadership(standby.getFollower())
+                && standby.isReadyToLead(nowNs);
+        return primary.isReadyToLead(nowNs) && !prefersStandby ? primary : standby;
     }
 
     private boolean isDraining(long nowNs) {
