@@ -52,6 +52,9 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+    /** More threads would take the cores of the unpinned loops (journal/thread-placement.md). */
+    private static final double APPLY_THREADS_PER_LOOP = 0.42;
+
     private final Resources resources = new Resources();
     private final List<ReplicaLoop> loops = new ArrayList<>();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
@@ -111,18 +114,22 @@ public final class Node implements AutoCloseable {
         return Files.exists(replica.dataDirectory().resolve(LogOwnerFile.FILE_NAME));
     }
 
-    /** Gives each loop of gateways or engines and the write-ahead log a core of its own, if the host has enough. Call it before {@link #run}. */
+    /** Pins the loops of gateways and engines and the write-ahead log, if the host has enough cores. Call it before {@link #run}. */
     public void pinThreads() {
-        int threadCount = listPinnedLoops().size() + 1;
+        if (!topology.tuning().getText(Setting.THREAD_PINNING).equals("auto") || !config.isShared()) {
+            return;
+        }
         int processCount =
                 topology.countProcessesOnHost(topology.listReplicas(config).get(0));
-        if (topology.tuning().getText(Setting.THREAD_PINNING).equals("auto") && config.isShared()) {
-            cores = CorePinning.claimCores(threadCount, threadCount * processCount);
-        }
-        if (!cores.isEmpty()) {
-            LOG.info("{} pins its gateway and engine loops and its log to the cores {}", config.name(), cores);
-            requireNonNull(sharedLog).pinThread(cores.get(threadCount - 1));
-        }
+        CorePinning.claimCores(listPinnedLoops().size(), processCount).ifPresent(claimed -> {
+            cores = claimed.loopCores();
+            LOG.info(
+                    "{} pins its gateway and engine loops to the cores {}, and its log to core {}",
+                    config.name(),
+                    cores,
+                    claimed.logCore());
+            requireNonNull(sharedLog).pinThread(claimed.logCore());
+        });
     }
 
     /** Runs the event loops until a requested stop is complete. After any exception the process must end. */
@@ -227,8 +234,8 @@ public final class Node implements AutoCloseable {
                         replicas.stream().map(ReplicaDefinition::dataDirectory).toList())),
                 new SharedConnections(),
                 new ReentrantLock(/* fair= */ true),
-                // More threads would take the cores of the unpinned loops (journal/thread-placement.md).
-                Worker.createExecutor("task-apply", (config.loops().size() + 1) / 2),
+                Worker.createExecutor("task-apply", (int)
+                        Math.ceil(APPLY_THREADS_PER_LOOP * config.loops().size())),
                 resources);
     }
 

@@ -70,6 +70,8 @@ public final class NodeJavaOptions {
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",
                 "-XX:-UseTypeSpeculation",
+                // A selector boxes the descriptor of each ready socket, which was a third of all allocation.
+                "-XX:AutoBoxCacheMax=20000",
                 // The counters wake a thread 20 times a second, and their mapped file can stall a safepoint.
                 "-XX:-UsePerfData",
                 // JDK 17 would stop all threads up to once a second to clean inline caches.

@@ -18,12 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Assigns replicas to shared processes and their event loops.
  *
  * <p>Groups are placed on few distinct sets of three processes, so that a packet carries the entries of many groups. Each
- * role has its own loops, so that a correction or a sweep of a book never delays an accept.
+ * role has its own loops, so that a correction or a sweep of a book never delays an accept. If a role has many loops,
+ * a third of them hold its followers, so that no acknowledgement waits for a leader's applies (journal/commit-path.md).
  */
 public final class ReplicaPlacement {
     public static final int MAX_CORE_COUNT = 4_096;
 
     private static final int SET_SIZE = ReplicaIds.REPLICA_COUNT;
+
+    /** With fewer loops, the leaders need all of them. */
+    private static final int MIN_DIVIDED_LOOP_COUNT = 4;
 
     /** Three to five processes, which take groups in turn. */
     private static final class Ring {
@@ -44,6 +48,7 @@ public final class ReplicaPlacement {
     private final GroupLayout layout;
     private final int coresPerProcess;
     private final int[] processes;
+    private final BitSet leaders;
 
     public ReplicaPlacement(GroupLayout layout, int processCount, int coresPerProcess) {
         this(layout, assignProcesses(layout, processCount), coresPerProcess);
@@ -53,6 +58,7 @@ public final class ReplicaPlacement {
         this.layout = layout;
         this.processes = processes;
         this.coresPerProcess = coresPerProcess;
+        leaders = selectLeaders();
     }
 
     /** Places the replicas of a new cluster. Returns null for one process a replica. */
@@ -104,7 +110,7 @@ public final class ReplicaPlacement {
     /** Returns the lines of the topology file that place a replica. */
     public String formatKeys(int replicaId) {
         return "process = " + TomlTable.quoteString(ProcessConfig.formatName(getProcess(replicaId))) + "\nloop = "
-                + getLoop(replicaId) + "\n";
+                + getLoop(replicaId) + "\n" + (leaders.get(replicaId) ? "leader = true\n" : "");
     }
 
     int getProcess(int replicaId) {
@@ -117,15 +123,55 @@ public final class ReplicaPlacement {
                 .takeWhile(earlier -> earlier != role)
                 .mapToInt(this::countLoops)
                 .sum();
+        boolean isLeader = leaders.get(replicaId);
         long rank = IntStream.range(0, replicaId)
-                .filter(other -> processes[other] == processes[replicaId] && getRole(other) == role)
+                .filter(other -> isSameProcessAndRole(other, replicaId) && leaders.get(other) == isLeader)
                 .count();
-        return firstLoop + (int) (rank % countLoops(role));
+        int followerLoopCount = countFollowerLoops(role);
+        int leaderLoopCount = countLoops(role) - followerLoopCount;
+        return firstLoop + (int) (isLeader ? rank % leaderLoopCount : leaderLoopCount + rank % followerLoopCount);
     }
 
-    /** The loops leave almost half of the cores to the followers, the write-ahead log and the kernel. */
+    /** Spreads the leaders of each role that has loops for them over the processes. The {@link Topology} selects the others. */
+    private BitSet selectLeaders() {
+        var selected = new BitSet();
+        Comparator<Integer> order = Comparator.<Integer>comparingLong(replicaId -> selected.stream()
+                        .filter(other -> isSameProcessAndRole(other, replicaId))
+                        .count())
+                // A process with fewer later replicas has fewer further chances to get its share.
+                .thenComparingLong(replicaId -> IntStream.range(replicaId, processes.length)
+                        .filter(other -> isSameProcessAndRole(other, replicaId))
+                        .count())
+                .thenComparingLong(replicaId -> selected.stream()
+                        .filter(other -> processes[other] == processes[replicaId])
+                        .count());
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            if (hasLeaderLoops(layout.getRole(group))) {
+                selected.set(IntStream.range(ReplicaIds.getNode(group, 0), ReplicaIds.getNode(group + 1, 0))
+                        .boxed()
+                        .min(order)
+                        .orElseThrow());
+            }
+        }
+        return selected;
+    }
+
+    private boolean hasLeaderLoops(Role role) {
+        return countLoops(role) >= MIN_DIVIDED_LOOP_COUNT;
+    }
+
+    /** After a failover these loops lead a sixth of the groups, so fewer than a third of the loops would be overloaded. */
+    private int countFollowerLoops(Role role) {
+        return hasLeaderLoops(role) ? Math.round(countLoops(role) / 3f) : countLoops(role);
+    }
+
+    private boolean isSameProcessAndRole(int replicaId, int otherId) {
+        return processes[replicaId] == processes[otherId] && getRole(replicaId) == getRole(otherId);
+    }
+
+    /** The loops leave over a third of the cores to the followers' applies, the write-ahead log and the kernel. */
     private int countLoops(Role role) {
-        return Math.max(1, (int) Math.round(0.56 * coresPerProcess * getShare(role)));
+        return Math.max(1, (int) Math.round(0.62 * coresPerProcess * getShare(role)));
     }
 
     /** Returns the role's approximate share of a cluster's CPU time. */

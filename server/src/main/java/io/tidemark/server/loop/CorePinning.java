@@ -1,6 +1,7 @@
 package io.tidemark.server.loop;
 
 import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.sun.jna.Native;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -26,10 +28,13 @@ import org.slf4j.LoggerFactory;
  * other cores are idle (journal/thread-placement.md). The nodes of one user claim cores by locking bytes of one file.
  */
 public final class CorePinning {
-    private static final double MAX_PINNED_SHARE = 0.6;
+    private static final double MAX_PINNED_SHARE = 2.0 / 3;
     private static final int MIN_CORE_COUNT = 8;
     private static final int MASK_WORD_COUNT = 64;
     private static final int CURRENT_THREAD = 0;
+
+    /** The cores of one process: one for each pinned loop, and that of its write-ahead log. */
+    public record Cores(List<Integer> loopCores, int logCore) {}
 
     /** The locks last as long as their channel is reachable. */
     private record Claim(FileChannel lockFile, BitSet sharedCores) {}
@@ -39,21 +44,21 @@ public final class CorePinning {
     private CorePinning() {}
 
     /**
-     * Claims cores until the process ends. Returns none if too few are free, or if a CPU quota shows that the cores are shared.
+     * Claims cores for one process until it ends. Returns none if too few are free, or if a CPU quota shows that the cores are shared.
      *
-     * @param hostThreadCount the sum of {@code threadCount} over the cluster's processes on this host
+     * @param processCount the number of the cluster's processes on this host
      */
-    public static List<Integer> claimCores(int threadCount, int hostThreadCount) {
+    public static Optional<Cores> claimCores(int loopCount, int processCount) {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        if (hostThreadCount > MAX_PINNED_SHARE * coreCount || coreCount < MIN_CORE_COUNT) {
-            return List.of();
+        if ((loopCount + 1) * processCount > MAX_PINNED_SHARE * coreCount || coreCount < MIN_CORE_COUNT) {
+            return Optional.empty();
         }
         try {
             BitSet cores = readAffinity();
-            return cores.cardinality() == coreCount ? lockCores(cores, threadCount, hostThreadCount) : List.of();
+            return cores.cardinality() == coreCount ? lockCores(cores, loopCount, processCount) : Optional.empty();
         } catch (IOException | UnsatisfiedLinkError error) {
             LoggerFactory.getLogger(CorePinning.class).warn("cannot pin threads to cores: {}", error.toString());
-            return List.of();
+            return Optional.empty();
         }
     }
 
@@ -89,13 +94,21 @@ public final class CorePinning {
         }
     }
 
-    private static List<Integer> lockCores(BitSet allowedCores, int threadCount, int hostThreadCount)
-            throws IOException {
+    private static Optional<Cores> lockCores(BitSet allowedCores, int loopCount, int processCount) throws IOException {
         FileChannel lockFile = openLockFile();
         var sharedCores = (BitSet) allowedCores.clone();
-        findDiskInterruptCore(Files.readAllLines(Path.of("/proc/softirqs"))).ifPresent(sharedCores::clear);
+        int diskCore = findDiskInterruptCore(Files.readAllLines(Path.of("/proc/softirqs")))
+                .orElse(-1);
+        // The logs of all nodes share that core, so a completed request wakes no second one.
+        boolean hasDiskCore = diskCore >= 0
+                && allowedCores.get(diskCore)
+                && lockFile.tryLock(diskCore, 1, /* shared= */ true) != null;
+        if (hasDiskCore) {
+            sharedCores.clear(diskCore);
+        }
+        int threadCount = hasDiskCore ? loopCount : loopCount + 1;
         List<Integer> claimedCores = new ArrayList<>();
-        for (int i = 0; i < hostThreadCount; i++) {
+        for (int i = 0; i < threadCount * processCount; i++) {
             int core = sharedCores.length() - 1;
             sharedCores.clear(core);
             if (claimedCores.size() < threadCount && lockFile.tryLock(core, 1, /* shared= */ false) != null) {
@@ -104,14 +117,15 @@ public final class CorePinning {
         }
         if (claimedCores.size() < threadCount) {
             lockFile.close();
-            return List.of();
+            return Optional.empty();
         }
         claim = new Claim(lockFile, sharedCores);
         confineThreads(sharedCores, claimedCores);
-        return claimedCores;
+        return Optional.of(
+                new Cores(claimedCores.subList(0, loopCount), hasDiskCore ? diskCore : claimedCores.get(loopCount)));
     }
 
-    /** Returns the core that completes most disk requests, as for a disk with one queue. A thread runs far slower there. */
+    /** Returns the core that completes most disk requests, as for a disk with one queue. A loop runs far slower there. */
     static OptionalInt findDiskInterruptCore(List<String> softirqLines) {
         long[] counts = softirqLines.stream()
                 .map(String::strip)
@@ -145,7 +159,7 @@ public final class CorePinning {
 
     private static FileChannel openLockFile() throws IOException {
         Path path = Path.of(System.getProperty("java.io.tmpdir"), "tidemark-cores-" + System.getProperty("user.name"));
-        return FileChannel.open(path, CREATE, WRITE, LinkOption.NOFOLLOW_LINKS);
+        return FileChannel.open(path, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS);
     }
 
     private static String readThreadName(Path thread) {

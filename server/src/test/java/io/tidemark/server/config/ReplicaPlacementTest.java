@@ -7,6 +7,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.edit.TopologyEditor;
+import io.tidemark.server.peer.PeerRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class ReplicaPlacementTest {
@@ -75,6 +77,27 @@ class ReplicaPlacementTest {
                         assertThat(hosts).allMatch(host -> Collections.frequency(hosts, host) <= hosts.size() / 2 + 1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"3, 10", "3, 32", "4, 16", "11, 16"})
+    void largeHostsKeepGatewayLeadersAndFollowersOnDifferentLoops(int hostCount, int coreCount) throws IOException {
+        Topology topology = Topology.read(PlacedTopologies.writeTopology(
+                directory, FULL_LAYOUT, hostCount, new ReplicaPlacement(FULL_LAYOUT, hostCount, coreCount)));
+
+        List<Integer> leaders = FULL_LAYOUT
+                .listGroups(Role.GATEWAY)
+                .mapToObj(group -> ReplicaIds.getNode(group, topology.getPreferredLeader(group)))
+                .toList();
+
+        assertThat(computeSpread(topology, leaders)).isLessThanOrEqualTo(1);
+        for (int leader : leaders) {
+            List<Integer> loop = topology.getProcessOf(leader).getLoop(leader);
+            assertThat(loop).isSubsetOf(leaders);
+            assertThat(new PeerRoutes(topology, loop).hasUniformPartners())
+                    .as("the balancer would move leaders to the followers' loops")
+                    .isFalse();
+        }
+    }
+
     @Test
     void everyProcessCountLeavesNoProcessEmpty() throws IOException {
         var layout = new GroupLayout(4, 2, 1);
@@ -92,7 +115,7 @@ class ReplicaPlacementTest {
         String originalText = Files.readString(file);
         Topology original = Topology.read(file);
 
-        TopologyEditor.writePlacement(file, ReplicaPlacement.planMove(original, 13, 8));
+        TopologyEditor.writePlacement(file, ReplicaPlacement.planMove(original, 13, 16));
         Topology shared = Topology.read(file);
 
         assertThat(shared.nodes()).isEqualTo(original.nodes());
