@@ -273,7 +273,7 @@ public final class Node implements AutoCloseable {
     private void runLoop(ReplicaLoop loop, AtomicInteger runningCount) {
         try {
             if (!cores.isEmpty() && listPinnedLoops().contains(loop)) {
-                CorePinning.pinCurrentThread(cores.get(listPinnedLoops().indexOf(loop)));
+                loop.pinThread(cores.get(listPinnedLoops().indexOf(loop)));
             }
             loop.getEventLoop().run();
             if (runningCount.decrementAndGet() == 0) {

@@ -6,6 +6,7 @@ import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.directory.RestoreGuard;
+import io.tidemark.server.loop.CorePinning;
 import io.tidemark.server.loop.EventLoop;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.WaitStrategy;
@@ -39,6 +40,7 @@ final class ReplicaLoop {
     private final MessageRouter router;
     private final List<ReplicaSupervisor> supervisors = new ArrayList<>();
     private List<HostedReplica> formerLeaders = List.of();
+    private boolean isPinned;
     private boolean hasSpareCapacity;
     private long nextStrategyNs;
     private long stopTimeNs = Poller.NO_DEADLINE;
@@ -133,6 +135,12 @@ final class ReplicaLoop {
         return router;
     }
 
+    /** Pins the calling thread, which then runs the loop. */
+    void pinThread(int core) {
+        CorePinning.pinCurrentThread(core);
+        isPinned = true;
+    }
+
     /** Ends the loop once its leaders have handed their groups over. Any thread may call. */
     void requestStop() {
         loop.execute(() -> {
@@ -167,7 +175,7 @@ final class ReplicaLoop {
             process.sharedConnections().markNetworkSlow();
         }
         hasSpareCapacity = hasOwnCore && !isNetworkSlow;
-        loop.setWaitStrategy(WaitStrategy.selectStrategy(role == Role.GATEWAY, hasSpareCapacity));
+        loop.setWaitStrategy(WaitStrategy.selectStrategy(role == Role.GATEWAY, isPinned, hasSpareCapacity));
     }
 
     private long pollStop(long nowNs) {

@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
  * Assigns replicas to shared processes and their event loops.
  *
  * <p>Groups are placed on few distinct sets of three processes, so that a packet carries the entries of many groups. Each
- * role has its own loops, so that a correction or a sweep of a book never delays an accept. If a role has many loops,
- * a third of them hold its followers, so that no acknowledgement waits for a leader's applies (journal/commit-path.md).
+ * role has its own loops, so that a correction or a sweep of a book never delays an accept. With enough cores, the followers
+ * of gateways and engines have further loops, so that no acknowledgement waits for a leader's applies (journal/commit-path.md).
  */
 public final class ReplicaPlacement {
     public static final int MAX_CORE_COUNT = 4_096;
 
     private static final int SET_SIZE = ReplicaIds.REPLICA_COUNT;
 
-    /** With fewer loops, the leaders need all of them. */
-    private static final int MIN_DIVIDED_LOOP_COUNT = 4;
+    /** With fewer cores, the leaders need all loops. */
+    private static final int MIN_CORE_COUNT_FOR_FOLLOWER_LOOPS = 10;
 
     /** Three to five processes, which take groups in turn. */
     private static final class Ring {
@@ -117,31 +117,35 @@ public final class ReplicaPlacement {
         return processes[replicaId];
     }
 
+    /** The loops of gateways come first, then those of engines, of shards, and of followers. */
     private int getLoop(int replicaId) {
         Role role = getRole(replicaId);
+        if (hasLeaderLoops(role) && !leaders.get(replicaId)) {
+            int leaderId = leaders.nextSetBit(ReplicaIds.getNode(ReplicaIds.getGroup(replicaId), 0));
+            int leaderLoopCount = countLoops(Role.GATEWAY) + countLoops(Role.ENGINE);
+            // Each survivor takes half of a failed node's leaders, so the followers of two loops become the load of
+            // one.
+            return leaderLoopCount
+                    + countLoops(Role.LEDGER)
+                    + getLoop(leaderId) * (leaderLoopCount / 2) / leaderLoopCount;
+        }
         int firstLoop = Stream.of(Role.values())
                 .takeWhile(earlier -> earlier != role)
                 .mapToInt(this::countLoops)
                 .sum();
-        boolean isLeader = leaders.get(replicaId);
-        long rank = IntStream.range(0, replicaId)
-                .filter(other -> isSameProcessAndRole(other, replicaId) && leaders.get(other) == isLeader)
-                .count();
-        int followerLoopCount = countFollowerLoops(role);
-        int leaderLoopCount = countLoops(role) - followerLoopCount;
-        return firstLoop + (int) (isLeader ? rank % leaderLoopCount : leaderLoopCount + rank % followerLoopCount);
+        long rank = countSimilarReplicas(
+                replicaId, IntStream.range(0, replicaId).filter(other -> leaders.get(other) == leaders.get(replicaId)));
+        return firstLoop + (int) (rank % countLoops(role));
     }
 
     /** Spreads the leaders of each role that has loops for them over the processes. The {@link Topology} selects the others. */
     private BitSet selectLeaders() {
         var selected = new BitSet();
-        Comparator<Integer> order = Comparator.<Integer>comparingLong(replicaId -> selected.stream()
-                        .filter(other -> isSameProcessAndRole(other, replicaId))
-                        .count())
+        Comparator<Integer> order = Comparator.<Integer>comparingLong(
+                        replicaId -> countSimilarReplicas(replicaId, selected.stream()))
                 // A process with fewer later replicas has fewer further chances to get its share.
-                .thenComparingLong(replicaId -> IntStream.range(replicaId, processes.length)
-                        .filter(other -> isSameProcessAndRole(other, replicaId))
-                        .count())
+                .thenComparingLong(
+                        replicaId -> countSimilarReplicas(replicaId, IntStream.range(replicaId, processes.length)))
                 .thenComparingLong(replicaId -> selected.stream()
                         .filter(other -> processes[other] == processes[replicaId])
                         .count());
@@ -157,21 +161,22 @@ public final class ReplicaPlacement {
     }
 
     private boolean hasLeaderLoops(Role role) {
-        return countLoops(role) >= MIN_DIVIDED_LOOP_COUNT;
+        return role != Role.LEDGER && coresPerProcess >= MIN_CORE_COUNT_FOR_FOLLOWER_LOOPS;
     }
 
-    /** After a failover these loops lead a sixth of the groups, so fewer than a third of the loops would be overloaded. */
-    private int countFollowerLoops(Role role) {
-        return hasLeaderLoops(role) ? Math.round(countLoops(role) / 3f) : countLoops(role);
+    /** Counts the {@code candidates} that have the process and the role of {@code replicaId}. */
+    private long countSimilarReplicas(int replicaId, IntStream candidates) {
+        return candidates
+                .filter(other -> processes[other] == processes[replicaId] && getRole(other) == getRole(replicaId))
+                .count();
     }
 
-    private boolean isSameProcessAndRole(int replicaId, int otherId) {
-        return processes[replicaId] == processes[otherId] && getRole(replicaId) == getRole(otherId);
-    }
-
-    /** The loops leave over a third of the cores to the followers' applies, the write-ahead log and the kernel. */
+    /** Omits the followers' loops. All loops leave about 40% of the cores to the followers' applies, the write-ahead log and the kernel. */
     private int countLoops(Role role) {
-        return Math.max(1, (int) Math.round(0.62 * coresPerProcess * getShare(role)));
+        if (hasLeaderLoops(role)) {
+            return role == Role.GATEWAY ? 3 * coresPerProcess / 10 : Math.round(coresPerProcess / 10f);
+        }
+        return Math.max(1, (int) Math.round(0.56 * coresPerProcess * getShare(role)));
     }
 
     /** Returns the role's approximate share of a cluster's CPU time. */

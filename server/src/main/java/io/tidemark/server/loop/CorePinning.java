@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * other cores are idle (journal/thread-placement.md). The nodes of one user claim cores by locking bytes of one file.
  */
 public final class CorePinning {
-    private static final double MAX_PINNED_SHARE = 2.0 / 3;
+    private static final double MAX_PINNED_SHARE = 0.6;
     private static final int MIN_CORE_COUNT = 8;
     private static final int MASK_WORD_COUNT = 64;
     private static final int CURRENT_THREAD = 0;
@@ -50,7 +50,7 @@ public final class CorePinning {
      */
     public static Optional<Cores> claimCores(int loopCount, int processCount) {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        if ((loopCount + 1) * processCount > MAX_PINNED_SHARE * coreCount || coreCount < MIN_CORE_COUNT) {
+        if (loopCount * processCount > MAX_PINNED_SHARE * coreCount || coreCount < MIN_CORE_COUNT) {
             return Optional.empty();
         }
         try {

@@ -11,13 +11,13 @@ public record WaitStrategy(long pollTimeNs, long minPeriodNs) {
     static final WaitStrategy BLOCKING = new WaitStrategy(0, 0);
 
     /**
-     * Only gateways are on the path of every accept, so only their loops poll.
+     * Gateways are on the path of every accept, so their loops poll. Others do only on a core that nothing else uses.
      *
      * @param hasSpareCapacity whether each loop has a core, and packets are cheap
      */
-    public static WaitStrategy selectStrategy(boolean isGateway, boolean hasSpareCapacity) {
+    public static WaitStrategy selectStrategy(boolean isGateway, boolean isPinned, boolean hasSpareCapacity) {
         if (hasSpareCapacity) {
-            return isGateway ? new WaitStrategy(500_000, 0) : new WaitStrategy(0, 200_000);
+            return isGateway || isPinned ? new WaitStrategy(500_000, 0) : new WaitStrategy(0, 200_000);
         }
         return new WaitStrategy(0, isGateway ? 400_000 : 800_000);
     }

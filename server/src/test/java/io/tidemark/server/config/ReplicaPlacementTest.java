@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlacementTest {
     private static final GroupLayout FULL_LAYOUT = new GroupLayout(48, 16, 4);
@@ -98,6 +99,19 @@ class ReplicaPlacementTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {10, 16, 20, 32})
+    void failureOfANodeLeavesEachLoopAboutAsManyLeadersAsBefore(int coreCount) throws IOException {
+        Topology topology = Topology.read(PlacedTopologies.writeTopology(
+                directory, FULL_LAYOUT, 3, new ReplicaPlacement(FULL_LAYOUT, 3, coreCount)));
+
+        long healthyCount = countLeadersOfFullestLoop(topology, /* failedReplica= */ -1);
+
+        for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
+            assertThat(countLeadersOfFullestLoop(topology, replica)).isLessThanOrEqualTo(healthyCount + 1);
+        }
+    }
+
     @Test
     void everyProcessCountLeavesNoProcessEmpty() throws IOException {
         var layout = new GroupLayout(4, 2, 1);
@@ -137,6 +151,17 @@ class ReplicaPlacementTest {
         assertThat(moved.nodes())
                 .allSatisfy(node -> assertThat(moved.getProcessOf(node.id()).name())
                         .isEqualTo(original.getProcessOf(node.id()).name()));
+    }
+
+    private static long countLeadersOfFullestLoop(Topology topology, int failedReplica) {
+        Map<List<Integer>, Long> leaderCounts = new HashMap<>();
+        FULL_LAYOUT.listGroups(Role.GATEWAY).forEach(group -> {
+            int replica = topology.getPreferredLeader(group);
+            int offset = replica == failedReplica ? topology.getSuccessorOffset(group) : 0;
+            int leader = ReplicaIds.getNode(group, (replica + offset) % ReplicaIds.REPLICA_COUNT);
+            leaderCounts.merge(topology.getProcessOf(leader).getLoop(leader), 1L, Long::sum);
+        });
+        return Collections.max(leaderCounts.values());
     }
 
     private static String getHost(Topology topology, int group, int replica) {

@@ -42,7 +42,8 @@ class EventLoopTest {
     @Test
     void pollingLoopLosesNoWakeUpAndBlocksOnceItIsIdle() throws IOException {
         try (EventLoop loop = new EventLoop()) {
-            loop.setWaitStrategy(WaitStrategy.selectStrategy(/* isGateway= */ true, /* hasSpareCapacity= */ true));
+            loop.setWaitStrategy(WaitStrategy.selectStrategy(
+                    /* isGateway= */ true, /* isPinned= */ false, /* hasSpareCapacity= */ true));
             Worker worker = Worker.create("test-worker", loop);
             int taskCount = 100;
             long[] idleEndNs = {Poller.NO_DEADLINE};
