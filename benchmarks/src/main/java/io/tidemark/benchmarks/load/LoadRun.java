@@ -140,13 +140,15 @@ public final class LoadRun implements AutoCloseable {
         history = options.skipsAudit ? null : replay.createHistory(cluster.path());
         ReplayReport report;
         ClusterFigures figures;
+        // The sending threads do not exist yet. This call loads the native library, so that the next one is quick.
+        CorePinning.avoidClaimedCores(Replay.THREAD_NAME);
         try (var monitor = new ClusterMonitor(cluster, endSecond)) {
             report = replay.recordTape(tape, replayOptions, history, (second, answeredCount) -> {
-                listener.onProgress(second, answeredCount);
-                monitor.takeSample(second);
                 if (second == 0) {
                     CorePinning.avoidClaimedCores(Replay.THREAD_NAME);
                 }
+                listener.onProgress(second, answeredCount);
+                monitor.takeSample(second);
             });
             figures = monitor.collectFigures();
         }

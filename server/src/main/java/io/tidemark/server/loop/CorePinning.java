@@ -69,7 +69,7 @@ public final class CorePinning {
     }
 
     /**
-     * Moves the threads named {@code threadName} off the cores that the nodes of this host have claimed. A node must not call it,
+     * Moves the threads named {@code threadName} and the JVM's compilers off the cores that the nodes of this host have claimed. A node must not call it,
      * because closing the lock file would release its claim.
      */
     public static synchronized void avoidClaimedCores(String threadName) throws IOException {
@@ -80,7 +80,7 @@ public final class CorePinning {
             }
         }
         forEachThread((name, threadId) -> {
-            if (name.equals(threadName)) {
+            if (name.equals(threadName) || name.contains(" CompilerThre")) {
                 writeAffinity(threadId, cores);
             }
         });
