@@ -317,9 +317,9 @@
     <field name="unproven" id="3" type="Flag" description="TRUE if the recorded equity does not, less the losses that a stale feed can hide"/>
   </sbe:message>
 
-  <!-- Gateway to shard, ahead of the confirmation that releases the margin which a fill retains. -->
+  <!-- Gateway to shard, ahead of the confirmation that releases the margin which a fill retains, or that has the lots which a bust opens. -->
   <sbe:message name="RetentionNotice" id="601" sinceVersion="5">
-    <field name="tradeId" id="1" type="int64"/>
+    <field name="tradeId" id="1" type="int64" description="For a bust, whose fills have the id of an earlier trade, the id of the desk's order"/>
     <field name="amount" id="2" type="int64"/>
     <field name="member" id="3" type="int32"/>
     <field name="contract" id="4" type="int32"/>

@@ -308,7 +308,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         prefetcher.beforeInput();
         switch (Messages.getTemplateId(buffer, offset)) {
             case ForwardedCancelDecoder.TEMPLATE_ID ->
-                onRemove(Messages.wrapDecoder(cancelDecoder, buffer, offset).gateway(), cancelDecoder.orderKey());
+                onForwardedCancel(Messages.wrapDecoder(cancelDecoder, buffer, offset));
             case ReservationRequestDecoder.TEMPLATE_ID -> reservations.onRequest(buffer, offset);
             case CancelAllDecoder.TEMPLATE_ID ->
                 directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
@@ -600,10 +600,26 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         return dayCloser.isBehind(order.getGateway()) ? Reason.EXPIRED : Reason.NONE;
     }
 
+    /** A member cannot cancel an order of the desk. */
+    private void onForwardedCancel(ForwardedCancelDecoder cancel) {
+        BookOrder order = orders.findOrder(cancel.gateway(), cancel.orderKey());
+        if (order != null && !order.isDeskOrder()) {
+            removeOrder(order);
+        }
+    }
+
+    /** A bust needs no funds. */
     private void onRemove(int gateway, long orderKey) {
         BookOrder order = orders.findOrder(gateway, orderKey);
-        if (order != null && !order.isDeskOrder() && !matcher.cancelIfSelected(order)) {
-            matcher.cancelOrder(order, Reason.NONE);
+        if (order != null && deskOrders.getKind(order) != Reason.TRADE_BUSTED) {
+            removeOrder(order);
+        }
+    }
+
+    /** The correction of a desk order reports a lack of funds, for which its gateway has requested this. */
+    private void removeOrder(BookOrder order) {
+        if (!matcher.cancelIfSelected(order)) {
+            matcher.cancelOrder(order, order.isDeskOrder() ? Reason.INSUFFICIENT_FUNDS : Reason.NONE);
         }
     }
 
@@ -611,11 +627,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         BookOrder order = orders.findOrder(cancel.gateway(), cancel.orderKey());
         if (order == null) {
             earlyCancels.addCancel(cancel.gateway(), cancel.orderKey());
-        } else if (order.isDeskOrder()) {
-            // The response promises that the order can no longer trade.
-            matcher.cancelOrder(order, Reason.CREDIT_UNAVAILABLE);
+        } else {
+            removeOrder(order);
         }
-        onRemove(cancel.gateway(), cancel.orderKey());
         writer.send(
                 shardGroup,
                 writer.begin(new RelayedCancelEncoder())

@@ -61,6 +61,7 @@ import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.ArchiveCheckpointDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
+import io.tidemark.protocol.wire.CorrectionEndDecoder;
 import io.tidemark.protocol.wire.CorrectionResultDecoder;
 import io.tidemark.protocol.wire.CreditRequestDecoder;
 import io.tidemark.protocol.wire.CreditReturnDecoder;
@@ -353,6 +354,10 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case RetentionNoticeDecoder.TEMPLATE_ID -> {
                 RetentionNoticeDecoder notice = Messages.wrapDecoder(new RetentionNoticeDecoder(), buffer, offset);
                 fillHolds.addHold(notice.member(), notice.contract(), notice.tradeId(), notice.amount());
+            }
+            case CorrectionEndDecoder.TEMPLATE_ID -> {
+                fillHolds.onCorrectionEnd(Messages.wrapDecoder(new CorrectionEndDecoder(), buffer, offset));
+                receiver.onMessage(buffer, offset);
             }
             case RevaluationRequestDecoder.TEMPLATE_ID ->
                 deferrals.onRevaluationRequest(Messages.wrapDecoder(new RevaluationRequestDecoder(), buffer, offset)

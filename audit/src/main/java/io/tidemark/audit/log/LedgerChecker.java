@@ -65,6 +65,9 @@ final class LedgerChecker extends GroupChecker {
     private ReferenceData comparedData;
     private boolean hasSeenChangedRules;
 
+    /** Before the end of the entry, in which shard 0 can settle and then change an account's group. */
+    private ReferenceData settlementData;
+
     LedgerChecker(ClusterDefinition cluster, int group, Outbox outbox, LedgerListener listener) {
         super(cluster, group);
         ReferenceData opening = cluster.exchange().referenceData();
@@ -88,6 +91,7 @@ final class LedgerChecker extends GroupChecker {
         archive = new ArchiveAudit(cluster.exchange(), ledger);
         cashBook = new CashBook(cluster.layout(), ledger, loanBook);
         figures = new ExpectedFigures(ledger::getReferenceData, () -> positions.store);
+        settlementData = ledger.getReferenceData();
         expiries = new ExpectedExpiries(cluster.layout(), shard, ledger, loanBook);
         credits = new ExpectedCredits(ledger, positions.store);
         tradingDay = ledger.getTradingDay();
@@ -185,6 +189,7 @@ final class LedgerChecker extends GroupChecker {
 
     @Override
     public void endEntry() {
+        settlementData = ledger.getReferenceData();
         super.endEntry();
         compareRules();
         credits.endEntry();
@@ -269,7 +274,7 @@ final class LedgerChecker extends GroupChecker {
             return;
         }
         tradingDay = ledger.getTradingDay();
-        expiries.closePositions(positions, figures);
+        expiries.closePositions(settlementData, positions, figures);
         if (isRestored()) {
             listMembers().forEach(cashBook::restoreCash);
             return;

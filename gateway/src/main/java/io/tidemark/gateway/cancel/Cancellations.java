@@ -9,6 +9,7 @@ import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.wire.Reason;
 import java.util.Map;
 
@@ -38,11 +39,14 @@ public final class Cancellations {
     }
 
     public void cancelOrder(AccountState account, long orderId, long requestId) {
-        parkedRequests.rejectOrder(account, orderId, Reason.CANCEL_REQUESTED);
+        boolean isCancellable = DeskOrderIds.isCancellable(orderId, Reason.CANCEL_REQUESTED);
+        if (isCancellable) {
+            parkedRequests.rejectOrder(account, orderId, Reason.CANCEL_REQUESTED);
+        }
         Order order = orders.findOrder(account.index, orderId);
         if (order == null) {
             events.emitCancelRejected(account, orderId, null, requestId, Reason.UNKNOWN_ORDER);
-        } else if (!order.isBeingCancelled()) {
+        } else if (isCancellable && !order.isBeingCancelled()) {
             order.cancelRequestId = requestId;
             lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);
         } else if (pendingRequests.hasLateCapacity(order)) {

@@ -9,6 +9,7 @@ import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
@@ -126,6 +127,7 @@ public final class OversizedOrders {
 
     private void visitOrder(Order order) {
         if (computeMaxOpenQuantity(order) <= contracts.getMaxOrderQuantity(order.contract)
+                || DeskOrderIds.isOffBook(DeskOrderIds.getKind(order.orderId))
                 || !relayedCancels.canTrade(order)) {
             return;
         }

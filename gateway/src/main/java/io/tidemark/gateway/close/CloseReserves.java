@@ -14,8 +14,11 @@ import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.ReserveState;
 import io.tidemark.protocol.Money;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.reference.model.MarginMath;
 import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -222,9 +225,17 @@ public final class CloseReserves {
         if (reserve.isExitingSpread) {
             exits.onFilled(account, order, fill.quantity(), fill.price());
         }
+        boolean isBust = DeskOrderIds.getKind(order.orderId) == Reason.TRADE_BUSTED;
+        long fillId = isBust ? order.orderId : fill.tradeId();
         if (retainedCents > 0 && order.epoch == holder.getEpoch()) {
             changeReserve(account, /* frozenCents= */ 0, retainedCents);
-            confirmed.announceRetention(account, order.contract, fill.tradeId(), retainedCents);
+            confirmed.announceRetention(account, order.contract, fillId, retainedCents);
+        } else if (isBust && order.isOpening) {
+            // No freeze stands in for the margin of these lots while the shard has only their confirmation.
+            margins.sampleMarks();
+            long cents = MarginMath.multiplySaturated(
+                    fill.quantity(), margins.getRanges().getMaxMargin(order.contract));
+            confirmed.announceRetention(account, order.contract, fillId, capCents(cents));
         }
         if (reserve.hasConfirmedLots || account.holdsBothSides() || reserve.isActive()) {
             reserve.hasUnconfirmedLots = true;

@@ -109,9 +109,9 @@ public final class EngineChannels {
         amend.sendTo(contracts.getEngineGroup(order.contract));
     }
 
-    /** Sends nothing if the order is being cancelled already. */
+    /** Sends nothing if the order is being cancelled already, or if it is the desk's and {@code reason} does not end it. */
     public void requestRemoval(Order order, Reason reason) {
-        if (!order.isBeingCancelled()) {
+        if (!order.isBeingCancelled() && DeskOrderIds.isCancellable(order.orderId, reason)) {
             order.setCancelReason(reason);
             remove.getEncoder().orderKey(order.key);
             remove.sendTo(contracts.getEngineGroup(order.contract));

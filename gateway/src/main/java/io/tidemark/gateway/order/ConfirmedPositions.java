@@ -75,7 +75,7 @@ public final class ConfirmedPositions {
         storeLots(account, scratch.getRow(EMPTY_ACCOUNT));
     }
 
-    /** Must precede the confirmation of the trade, which releases {@code cents} and may overtake the report that adds them. */
+    /** Must precede the confirmation of the trade, which releases {@code cents} and may overtake the report that adds them. {@code tradeId} is that of {@code RetentionNotice}. */
     public void announceRetention(AccountState account, int contract, long tradeId, long cents) {
         notice.getEncoder()
                 .tradeId(tradeId)

@@ -70,8 +70,9 @@ public final class ExpiredPositions {
 
     /** The shard must have all fills of the day. */
     public void closePositions() {
-        Map<Long, Long> lotsByLimit = new TreeMap<>(earlyLots);
+        earlyLots.forEach(shard.lender::releaseHeldLots);
         earlyLots.clear();
+        Map<Long, Long> lotsByLimit = new TreeMap<>();
         for (LedgerMember member : members.listMembers()) {
             member.accounts.forEachInt(account -> members.getAccountPositions()
                     .visitExpiredSides(shard.getReferenceData(), account, (contract, isLong, lots) -> {
@@ -121,9 +122,10 @@ public final class ExpiredPositions {
         }
     }
 
+    /** A group's lots use the channel even within this shard, so that they follow the {@code HeldLotsChange} that has added them. */
     private void releaseLots(long resource, long weightedLots) {
         int owner = ResourceIds.getOwner(resource);
-        if (shard.isOwnerOf(owner)) {
+        if (!ResourceIds.isGroupLimit(resource)) {
             shard.lender.releaseHeldLots(resource, weightedLots);
         } else {
             shard.writer.send(

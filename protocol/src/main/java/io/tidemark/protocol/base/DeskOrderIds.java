@@ -36,6 +36,11 @@ public final class DeskOrderIds {
                 : Reason.NONE;
     }
 
+    /** Returns whether a gateway cancels the order for {@code reason}. Neither a member nor a kill switch ends one of the desk. */
+    public static boolean isCancellable(long orderId, Reason reason) {
+        return !isDeskOrder(orderId) || (reason != Reason.CANCEL_REQUESTED && reason != Reason.KILL_SWITCH);
+    }
+
     public static boolean isKind(Reason reason) {
         return KINDS.contains(reason);
     }

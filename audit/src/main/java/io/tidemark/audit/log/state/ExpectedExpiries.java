@@ -16,7 +16,7 @@ public final class ExpectedExpiries {
     private final Ledger ledger;
     private final LoanBook loanBook;
 
-    /** By limit of another shard, the expired lots less those that this shard has reported. Empty between entries. */
+    /** By limit of a group, the expired lots less those that this shard has reported. Empty between entries. */
     private final Long2LongCounterMap unreportedLots = new Long2LongCounterMap(0);
 
     public ExpectedExpiries(GroupLayout layout, int shard, Ledger ledger, LoanBook loanBook) {
@@ -34,9 +34,8 @@ public final class ExpectedExpiries {
         unreportedLots.addAndGet(message.resource(), -message.weightedLots());
     }
 
-    /** Follows a settlement. */
-    public void closePositions(ExpectedPositions positions, ExpectedFigures figures) {
-        ReferenceData data = ledger.getReferenceData();
+    /** Follows a settlement with the reference data {@code data}. */
+    public void closePositions(ReferenceData data, ExpectedPositions positions, ExpectedFigures figures) {
         IntStream.range(0, data.getAccountCount())
                 .forEach(account -> positions.store.visitExpiredSides(data, account, (contract, isLong, lots) -> {
                     positions.addLots(data, account, contract, isLong, -lots);
@@ -77,7 +76,7 @@ public final class ExpectedExpiries {
     }
 
     private void releaseLots(long resource, long weightedLots) {
-        if (isOwnLimit(resource)) {
+        if (!ResourceIds.isGroupLimit(resource)) {
             loanBook.getLoans(resource).heldLots -= weightedLots;
         } else {
             unreportedLots.addAndGet(resource, weightedLots);

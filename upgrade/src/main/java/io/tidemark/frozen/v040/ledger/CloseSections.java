@@ -99,6 +99,7 @@ final class CloseSections {
             output.writeInt(loss.member());
             output.writeLong(loss.cents());
         });
+        output.writeInt(/* reportedBusts */ 0);
 
         for (BitSet engines : getField(gatewayPositions, "unreachableEngines", BitSet[].class)) {
             Snapshots.writeBits(output, engines);
