@@ -66,6 +66,7 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Shortening a fast commit](speculation.md)
 - [Followers answer the client](follower-answers.md)
 - [The cost of the check](gateway-speed.md)
+- [The gateway's core: ordered lots, one path, and flat orders](gateway-core.md)
 - [The node's event loop and its connections](event-loop.md)
 - [Which thread runs where](thread-placement.md)
 - [Many replicas in one process](shared-nodes.md)
