@@ -519,6 +519,24 @@ class MemberClientTest {
     }
 
     @Test
+    void nextCloseOfAPositionPassesAnOverloadOnceThePreviousIsApplied() throws Exception {
+        connectClient(group.createConfig());
+        grantWindow(/* requestCount= */ 100, /* closedGroups...= */ 1);
+        for (long orderId : List.of(1L, 3L)) {
+            var close = placeOrders(orderId, 1, Effect.CLOSE).get(0);
+            TimeUnit.NANOSECONDS.sleep(WaitLimit.MAX_WAIT_NS);
+            var unusedTrigger = placeOrders(orderId + 1, 1, Effect.OPEN);
+
+            UnsafeBuffer batch = leader.skipToFrame(RequestBatchDecoder.TEMPLATE_ID);
+            assertThat(listOrderIds(batch)).containsExactly(orderId);
+            leader.sendEvent(
+                    FIRST_POSITION + 1 + orderId,
+                    event -> event.requestId(clientId + orderId / 2).eventType(EventType.CANCELLED));
+            close.join();
+        }
+    }
+
+    @Test
     void ordersFollowTheGrantedWindow() throws Exception {
         connectClient(group.createConfig());
         grantWindow(2);

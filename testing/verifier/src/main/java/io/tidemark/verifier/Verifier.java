@@ -140,7 +140,7 @@ public final class Verifier {
             addTransfer(row, request);
             return;
         }
-        if (isAccountEvent(row)) {
+        if (exchange.accounts.containsKey(row.getText("account"))) {
             orders.addEvent(row, request);
             addMarketActivity(row);
         }

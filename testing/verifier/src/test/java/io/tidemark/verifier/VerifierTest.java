@@ -76,6 +76,19 @@ class VerifierTest {
                 Promise.MATCHING);
     }
 
+    /** B833. The client's own responses have no sequence number. */
+    @Test
+    void clientThatReportsALiveOrderAsUnknownIsFound() throws IOException {
+        Map<String, String> liveOrder = script.placeOrder("A1", 1, "");
+        Map<String, String> refusedOrder = script.sendOrder("A1", 1, "");
+        script.receiveRow(refusedOrder, "type=rejected reason=overloaded sequence=");
+        String response = "type=cancel_rejected reason=unknown_order sequence=";
+        script.receiveRow(script.sendRequest(refusedOrder, "type=cancel"), response);
+
+        assertPlantedViolation(
+                () -> script.receiveRow(script.sendRequest(liveOrder, "type=cancel"), response), Promise.DURABILITY);
+    }
+
     @Test
     void iocOrderThatIsAcceptedForTheDayIsFound() throws IOException {
         assertPlantedViolation(

@@ -27,10 +27,14 @@ class OverloadTest {
 
         long rejectedCount = run.verifyOverload(load, Duration.ofSeconds(durationSeconds));
 
-        // An order that rests costs a shard nothing, so it is no excess there.
-        long restingCount = bottleneck == Bottleneck.SHARD ? run.countUntradedOrders() : 0;
-        double excessCount = (load - 1) * Bottleneck.ORDERS_PER_SECOND * durationSeconds - restingCount;
-        assertThat((double) rejectedCount).isGreaterThan(excessCount / 2);
+        double excessCount = (load - 1) * Bottleneck.ORDERS_PER_SECOND * durationSeconds;
+        if (bottleneck == Bottleneck.SHARD) {
+            // A rejection can leave one order of the other side resting, which costs the shard nothing either.
+            assertThat((double) rejectedCount + Math.min(rejectedCount, run.countUntradedOrders()))
+                    .isGreaterThan(0.9 * excessCount);
+        } else {
+            assertThat((double) rejectedCount).isGreaterThan(excessCount / 2);
+        }
     }
 
     /** B572. */
