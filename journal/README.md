@@ -77,7 +77,7 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Packets between machines](packet-rate.md)
 - [What does not shard](hot-groups.md)
 - [Scaling to ten times the peak](scale-out.md)
-- [Overload](overload.md)
+- [Overload](overload.md), and the [flow control](flow-control.md) that replaced it
 
 ## Interfaces
 

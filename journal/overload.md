@@ -1,5 +1,7 @@
 # Overload
 
+[Flow control](flow-control.md) has replaced this design.
+
 Release 0.2.0 at 1.5 times its capacity: 25 fences, a p99 of 14 s, and no `overloaded`. Nothing bounded the channels' backlogs in time, and an
 acknowledgement that was 1 s late stopped the lease renewals.
 

@@ -19,3 +19,8 @@ Its replace waited behind the orders of all accounts. The order of requests is p
 
 **Still open** within one account: `reducingReplaceOfAnEarlierClientsOrderPassesTheWaitingOrders` is expected to fail. The client alone cannot fix it. A replace to 9 lots is the same call whether an earlier client's order has 10 lots or 5.
 In the first case it must pass the waiting orders, and in the second it must not. A query for the terms can be outdated by another session's replace, so a fix needs a request that the gateway applies only if it reduces.
+
+## Fixed with `reduceOnly`
+
+The client now sends such a replace at once with `reduceOnly`, and keeps its position in the backlog. It sends it again there only if the gateway found it to be no reduction. That test passes, and
+`LoadShedderTest.reduceOnlyReplaceAppliesOnlyIfItLowersTheQuantity` covers the gateway. If the first has no response within the wait limit, both are sent, and the order can get two `replaced` events with equal terms.

@@ -9,3 +9,7 @@ The code before had the same bug at 1.2 (759 to 1,040 ms in 5 seeds) and at 1.38
 The case of 1.25 stays open. A higher load takes 600 ms longer to become the baseline.
 
 **Rejected.** A lag limit of 400 ms kept 1.3 and 1.5 under 1 s, but a stall followed by a failover then counted as an overload.
+
+## Fixed by flow control
+
+There is [no baseline any more](../flow-control.md). At 1.25 the longest cancel of two seeds took 671 ms, and `OverloadTest.requestsStayTimelyInAMildOverloadOfTheDisk` passes.

@@ -43,3 +43,8 @@ A cancel on another connection of the member does not wait for the flood (B52), 
 
 **An attempt for the silent leader.** `GatewayBacklog` kept its orders while the session was unresponsive, and the 51 cases of `MemberClientTest` passed. It was not kept: the backlog is still sent after 3 s, and every failover under load would
 restart at a window of 1,024 requests. That cost was not measured.
+
+## With granted windows
+
+[Flow control](../flow-control.md) replaced `SendWindow`. `MemberClient` and `replay` no longer send their backlog to a silent or slow leader. `OverloadTest.requestsStayTimelyAtTwentyTimesTheCapacity` has cancels within 250 ms.
+The case of a client without a window stays open.
