@@ -15,4 +15,4 @@ burst that takes over 0.8 s, which must only be delayed. The node cannot see whe
 
 ## Fixed by flow control
 
-The gateway now [reads ahead](../flow-control.md), so it sees whether a cancel waits, and a client with a window never sends a cancel behind such orders. `SlowEngineTest` replaces the test above. The script was not available for another run.
+The gateway now [reads ahead](../flow-control.md), so it sees whether a cancel waits, and a client with a window never sends a cancel behind such orders. `SlowEngineTest` replaces the test above. Its cancels took up to 7.7 s before. The script was not available for another run.

@@ -22,14 +22,18 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** B374, with the default settings: a member sends 1,000 orders/s to an engine that applies 200, and also trades on a healthy one. */
+/** B374: a member sends 3,000 orders/s to an engine that applies 1,000, and also trades on a healthy one. */
 class SlowEngineTest {
     private static final int SLOW_CONTRACT = 0;
     private static final int HEALTHY_CONTRACT = 1;
     private static final int STEP_COUNT = 400;
 
-    private final SimulatedExchange exchange =
-            new SimulatedExchange(createExchange(), SimulationConfig.withSeed(1).withShardCount(1)).start();
+    private final SimulatedExchange exchange = new SimulatedExchange(
+                    createExchange(),
+                    SimulationConfig.withSeed(1)
+                            .withShardCount(1)
+                            .withReplicaTuning(replica -> replica.withMaxEntryInputBytes(1_024)))
+            .start();
     private long lastOrderId;
 
     @ParameterizedTest
@@ -48,7 +52,7 @@ class SlowEngineTest {
         List<Call> cancels = new ArrayList<>();
 
         for (int step = 1; step <= STEP_COUNT; step++) {
-            for (int count = 0; count < 10; count++) {
+            for (int count = 0; count < 30; count++) {
                 slowOrders.add(sendOrder(SLOW_CONTRACT));
             }
             healthyOrders.add(sendOrder(HEALTHY_CONTRACT));
@@ -63,7 +67,7 @@ class SlowEngineTest {
         assertThat(healthyOrders).allMatch(call -> call.getReason() == Reason.NONE);
         assertThat(slowOrders)
                 .filteredOn(call -> call.getReason() != Reason.NONE)
-                .hasSizeGreaterThan(1_600)
+                .hasSizeGreaterThan(4_000)
                 .allMatch(
                         call -> call.getReason() == Reason.OVERLOADED || call.getReason() == Reason.ENGINE_UNAVAILABLE);
     }
@@ -73,7 +77,7 @@ class SlowEngineTest {
         var chargedCount = new AtomicLong();
         exchange.addCommitListener((group, buffer, offset, length) -> {
             long orderCount = exchange.getEngine(0).getLiveOrderCount();
-            long costNs = MILLISECONDS.toNanos(5) * (orderCount - chargedCount.getAndSet(orderCount));
+            long costNs = MILLISECONDS.toNanos(1) * (orderCount - chargedCount.getAndSet(orderCount));
             exchange.getCluster().getGroupNodes(slowGroup).forEach(node -> node.addBusyTime(costNs));
         });
     }
