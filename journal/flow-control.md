@@ -11,11 +11,11 @@ could become seconds of `overloaded`, and each rejected order still took its rep
 - **One rule refuses,** `WaitLimit`, on both sides. A stall delays no request by more than its own length, so a wait of 0.4 s beyond the longest stall proves an overload.
 - A client refuses before an id exists, and a gateway inside the log. So deduplication and the order of events are unchanged.
 
-Two times remain, 50 ms and 0.4 s, and a cap of 2 s on the failover that counts as a stall. About a dozen ratios remain too.
+Two times remain, 50 ms and 0.4 s, and a cap of 2 s on the failover that counts as a stall. About a dozen ratios remain too. The code did not shrink: the change added 1,894 lines outside tests and deleted 1,110, the simulator and the load generator included.
 
 ## Figures in simulated time
 
-`OverloadTest`'s exchange of 5,000 orders/s, for 4 s, the longer of two seeds. Times are in ms. The column "before" is from [overload.md](overload.md).
+`OverloadTest`'s exchange of 5,000 orders/s, for 4 s, the longer of two seeds. Times are in ms. The column "before" is from [overload.md](overload.md). The others precede the last changes of `CongestionMonitor`, after which the limits of the test still hold.
 
 | Bottleneck | Load | Longest cancel: before | Without a window | With a window | Accepted/s: before | Without | With |
 |---|---|---|---|---|---|---|---|
@@ -63,7 +63,24 @@ earlier design on the first of those seeds. Closing a silent engine would avoid 
 
 ## On real processes
 
-@@BENCH@@
+Full size on 32 virtual cores, seed 302, unaudited, 8 to 16 s. The earlier design did not run alternately; [commit-path.md](commit-path.md) has its figures for stalls of 90 ms: up to 182,000 rejects each. Times are in ms.
+
+| Run | Stolen cores | p99 | Refused as `overloaded` | `cancel_requested` |
+|---|---|---|---|---|
+| All nodes stopped for 90 ms, 4 times in two runs | 2.0, 4.5 | 105 to 129 in that second, 12 to 99 in the next | 0 | 16 to 279 each |
+| The same for 250 ms | 2.0, 4.5 | 276 to 313, then 9 to 32 | 0 | 28 to 693 each |
+| Both, with a window of 256 + 33 ms | 3.7 | 122 to 311, and 465 in the first second | 0 | 12 to 37 each, and 3,531 in the first second |
+| A node killed | 0.01 | 122, then 11 | 0 | 3 |
+| The same, with a window of 256 + 25 ms | 0.10 | 338, and 449 in the first second | about 7,100 in the first second | 2 |
+| 1.5 times the rate | 2.5 | 189 | about 15,000 in the first 2 s | 4,700 |
+| 5 times the rate | 0.03 | **2,253**, of which the load generator 2,191 | About 2.9 of 7.5 million; 630,000 orders/s were accepted | |
+| `market-maker-drain --utilization 90` | 5.3 | **639** | **374,000** of 2.4 million | 38 |
+
+The drain is not fixed. Its hot gateway's loop is saturated, which no admission rule changes. The cancel latency at five times the rate is not measured, because the load generator was too late. Nor is a loss of half of the CPU.
+
+**The first second.** The two runs with a killed node and four without faults preceded two changes, and their first seconds had a p99 of 127 to 449 on a quiet host. While the code is cold, a commit takes nearly a period, so a window of 512 grows slowly, and a cold shard exceeded
+a channel's floor of 4 KiB. Both causes are inferred, not traced. A new session now starts with 8,192 more, and the floor is 64 KiB. The two runs since had 27 and 266, with 2.0 and 4.5 cores stolen, so the gain is not established.
+After a failover that initial window gave 547 false rejects in `AllocationPolicyTest`, so such a session does not get it. A smaller window lowers the rejects after a stall, but collapses on a cold cluster.
 
 ## Not built
 

@@ -23,4 +23,4 @@ In the first case it must pass the waiting orders, and in the second it must not
 ## Fixed with `reduceOnly`
 
 The client now sends such a replace at once with `reduceOnly`, and keeps its position in the backlog. It sends it again there only if the gateway found it to be no reduction. That test passes, and
-`LoadShedderTest.reduceOnlyReplaceAppliesOnlyIfItLowersTheQuantity` covers the gateway. If the first has no response within the wait limit, both are sent, and the order can get two `replaced` events with equal terms.
+`LoadShedderTest.reduceOnlyReplaceAppliesOnlyIfItLowersTheQuantity` covers the gateway. The first version could send both ([B832](b830-requests-that-wait-for-a-window.md)).

@@ -70,6 +70,7 @@ final class ClusterDriver implements ReplayTarget.Driver, CoreListener {
             overflowRows[group] = new IntArrayQueue();
             if (group < layout.gatewayCount()) {
                 windowedRowsByGateway[group] = new WindowedRows(
+                        routes.getTape(),
                         routes,
                         core.createBacklog(group, Long.MAX_VALUE),
                         row -> queueRow(group, row),

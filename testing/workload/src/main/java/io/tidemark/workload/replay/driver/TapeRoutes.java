@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates a tape's name indexes to a cluster's, and finds the group of each row. Immutable. */
-final class TapeRoutes {
+final class TapeRoutes implements WindowedRows.Routes {
     /** The index of a name that the cluster does not know. */
     private static final int UNKNOWN = -1;
 
@@ -87,16 +87,19 @@ final class TapeRoutes {
     }
 
     /** Returns the cluster's index of the member of an order request. */
-    int getMember(int row) {
+    @Override
+    public int getMember(int row) {
         return accountMembers[tape.getAccount(row)];
     }
 
-    int getShardGroup(int row) {
+    @Override
+    public int getShardGroup(int row) {
         return accountShardGroups[tape.getAccount(row)];
     }
 
     /** A tape names the contract of a new order only. */
-    int getEngineGroup(int row) {
+    @Override
+    public int getEngineGroup(int row) {
         return tape.getAction(row) == Action.NEW
                 ? contractConnections[tape.getContract(row)]
                 : GrantedWindow.UNKNOWN_GROUP;

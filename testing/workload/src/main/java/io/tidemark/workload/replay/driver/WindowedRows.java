@@ -20,7 +20,16 @@ final class WindowedRows {
         void onResult(int row, Reason reason);
     }
 
-    private final TapeRoutes routes;
+    /** Where the order request in a row goes. */
+    interface Routes {
+        int getMember(int row);
+
+        int getShardGroup(int row);
+
+        int getEngineGroup(int row);
+    }
+
+    private final Routes routes;
     private final Tape tape;
     private final OrderBacklog backlog;
     private final IntConsumer sender;
@@ -29,12 +38,12 @@ final class WindowedRows {
     /** The ids of the refused orders whose cancels may follow. */
     private final Int2ObjectHashMap<LongHashSet> refusedIdsByAccount = new Int2ObjectHashMap<>();
 
-    WindowedRows(TapeRoutes routes, OrderBacklog backlog, IntConsumer sender, ResultListener listener) {
+    WindowedRows(Tape tape, Routes routes, OrderBacklog backlog, IntConsumer sender, ResultListener listener) {
         this.routes = routes;
         this.backlog = backlog;
         this.sender = sender;
         this.listener = listener;
-        tape = routes.getTape();
+        this.tape = tape;
     }
 
     void addRow(int row) {
