@@ -60,6 +60,7 @@ Each file has one design decision: the problem, the options tried with their fig
 
 - [Where the time goes](where-time-goes.md)
 - [The commit path, and the seconds that set the p99](commit-path.md)
+- [One entry through its commit](commit-trace.md)
 - [Short entries on the shards](short-shard-entries.md)
 - [The commit pipeline](commit-pipeline.md)
 - [One commit path](one-commit-path.md)

@@ -3,6 +3,8 @@
 Three changes were kept: both followers receive each entry, a backlog is split into short entries, and a drain rate is known from the start of the
 traffic. **None reaches the target of 3 ms, and the evidence for the last two is thin.** A typical second at 300,000 orders/s still has a p99 of 9 to 10 ms.
 
+[A trace of the commit](commit-trace.md) continues this work, and corrects the verdict on step 3.
+
 All runs had 48 gateways, 16 engines and seed 302 on a virtual 32-core AMD EPYC, and no audit. Times are in ms. Over half of the runs had 1.4 to 10 cores
 stolen. The switches and timers of these experiments were not kept.
 

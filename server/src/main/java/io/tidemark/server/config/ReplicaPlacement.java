@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Groups are placed on few distinct sets of three processes, so that a packet carries the entries of many groups. Each
  * role has its own loops, so that a correction or a sweep of a book never delays an accept. With enough cores, the followers
- * of gateways and engines have further loops, so that no acknowledgement waits for a leader's applies (journal/commit-path.md).
+ * of gateways and engines have further loops, so that no acknowledgement waits for a leader's applies (journal/commit-trace.md).
  */
 public final class ReplicaPlacement {
     public static final int MAX_CORE_COUNT = 4_096;
