@@ -3,13 +3,25 @@
 **Target.** A third of the CPU time of 0.4.0, which is 2.2 µs an order in `benchmarks/run state-machines`, against 5.4 µs before this work (98d9b3ac).
 A prototype with flat rows, its own slices and channels, and a constant cap for the close reserve had taken 1.5 µs. **The target is missed.**
 
+## Result
+
+`benchmarks/run state-machines --rounds 2` of both builds ran at the same time on a quiet machine, three times, with a node's compiler flags. Under 0.01 cores were stolen.
+
+| Build | A gateway's µs for an order, in the six rounds | Median |
+|---|---|---|
+| 0.4.0 | 5.99, 5.84, 8.64, 6.91, 6.14, 6.24 | 6.2 |
+| 55d999dd | 4.90, 5.07, 5.39, 5.18, 5.45, 5.62 | 5.3 |
+
+That is **0.85 of 0.4.0**, and not 0.33. Against 98d9b3ac, a slightly later build took 0.80, 0.95, 0.91 and 0.92 in four such rounds on a busy machine. The steps below multiply to about 0.8. Other changes added work to the
+gateway between them, and the third step partly removes such work. The earlier 5.4 µs, against 6.8 for 0.4.0, were measured without those flags. These figures do not fit together exactly, and the difference was not traced.
+
 ## Method
 
 Every step keeps the outputs and the bytes of the snapshot, so the previous build is its test.
 
 - **The tape.** The logs of the 48 gateways of `state-machines` were recorded once. One JVM with a node's compiler flags replays them in several builds, each with a class loader, which take turns
-  after every 50 ms of log. The snapshots' checksums were equal in every round. A separate mode also compares a checksum of all events, messages and deadlines after each 50 ms.
-- **Faults.** Both builds run the same seeds of the simulator. A hash covers each gateway entry, its output and its next deadline, and every 64th snapshot. It was equal in 16 seeds for each step.
+  after every 50 ms of log. The snapshots' checksums were equal in every round. A separate mode also compares a checksum of all events, messages and deadlines after each 50 ms. It ran for the steps after 57cd86c8.
+- **Faults.** Both builds run the same seeds of the simulator. A hash covers each gateway entry, its output and its next deadline, and every 64th snapshot. It was equal in 16 seeds for each step, and in 30 more from c5814c37 to 1c408c8a.
 
 The machine was shared: the same build took 4.1 to 16.7 µs an order in different rounds. Two copies of one build differed by 1 to 2% within a round, so only ratios count, and none under 3%.
 In the mode *48*, all gateways take turns after each entry, as in the benchmark. In the mode *5*, five or six do, as on a leader's loop.
@@ -53,6 +65,7 @@ None of these is in the repository.
 | A pass without branches on the signs of lots, and with each contract's margins and terms in one row | 5 | 1.01 to 1.03 |
 | Prefetch of a cancel's account and of the lot margin | 48 | 0.97 to 1.03 |
 | No call of any idle component in an entry, as an upper bound for one flag that skips them | 48 | 0.96 to 1.00 |
+| No pass if the lots and margins equal those of the previous one, with a calculator for large accounts. On the tape of `market-maker-drain` at 90% | 5 | 0.97 to 0.99 |
 | No prefetching at all | 48; 5 | 1.26 to 1.28; 1.03 to 1.08 |
 
 - **Orders stay objects.** Their loads were 3% of the profile, and the flat rows gained about that. A row's index has no type, and every class would need the table. The collector moves the array, so the rows
@@ -65,3 +78,6 @@ None of these is in the repository.
 
 Close reserves still take a fifth of the time, about 0.8 µs, which the prototype did not have. With equal results, a small account needs a pass for nearly each order, its end and its fill. So
 the next large gain needs another rule, such as a bound that stays valid while the marks move within a band. Prefetching takes a quarter, and the rest has no peak.
+
+**`market-maker-drain` is not fixed.** While its slice is short, a large account [leaves the linear bound](short-shard-entries.md#why-market-maker-drain-fails), and each request and release computes its need over all contracts.
+Skipping the pass over the held lots gained little, because the ordered lots and the spreads are evaluated each time too. One resize at the end of an entry, instead of one for each release, changes the events' amounts and was not tried.
