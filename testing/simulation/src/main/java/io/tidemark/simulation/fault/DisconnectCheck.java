@@ -2,9 +2,11 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tidemark.engine.Engine;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.simulation.SimulatedExchange;
 import java.util.Arrays;
 import java.util.List;
@@ -89,7 +91,7 @@ final class DisconnectCheck {
             for (int gateway = 0; gateway < layout.gatewayCount(); gateway++) {
                 if (exchange.cancelsOnDisconnect(gateway) && lossTimesNs[gateway] <= faultStartNs) {
                     Invariant.check(
-                            exchange.getEngine(engine).getLiveOrderCount(gateway) == 0,
+                            countClientOrders(exchange.getEngine(engine), gateway) == 0,
                             "engine " + engine + " cancels the orders of the lost gateway " + gateway + " within 1 s");
                     cluster.addCount("checks of a lost gateway's orders", 1);
                 }
@@ -99,5 +101,14 @@ final class DisconnectCheck {
 
     private boolean isDisrupted(int engine) {
         return topology.faults().stream().anyMatch(fault -> fault.isWithinGroup(layout.getEngineGroup(engine)));
+    }
+
+    /** An order of the desk has no client that could disconnect. */
+    private static long countClientOrders(Engine engine, int gateway) {
+        long deskOrderCount = engine.listOrderLots().stream()
+                .filter(order -> order.gateway() == gateway)
+                .filter(order -> engine.getOrderKind(gateway, order.orderKey()) != Reason.NONE)
+                .count();
+        return engine.getLiveOrderCount(gateway) - deskOrderCount;
     }
 }
