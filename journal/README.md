@@ -8,12 +8,12 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Allocation policy](allocation-policy.md)
 - [Slices of position limits at the engines](engine-slices.md)
 - [Reservations of lots on arrival](reservations.md)
-- [Missed slices, and the parallel accept](missed-slices.md)
 - [What proves that a queue needs more credit than exists](shortage-bound.md)
 - [Moving credit when a hop takes 20 ms](slow-refills.md)
 - [Slices that outlast a stall](stalls.md)
 - [Fences and changes while a group is lost](lost-groups.md)
 - [The sources of the escrow](related-work.md)
+- [Missed slices, and the parallel accept](missed-slices.md)
 
 ## Orders and closes
 
@@ -35,9 +35,10 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Conserving cash when a tick is worth a fraction of a cent](lot-value-rounding.md)
 - [Listing, halting and expiring contracts](listing-and-expiry.md)
 - [Operators' commands and the daily settlement](operator-commands.md)
-- [The desk's corrections](desk-corrections.md)
 - [Keeping fills for 30 days](archive.md)
 - [Reading files, and exact arithmetic](csv-and-reference-data.md)
+- [The desk's corrections](desk-corrections.md)
+- [Short entries on the shards](short-shard-entries.md)
 
 ## Replication
 
@@ -60,14 +61,11 @@ Each file has one design decision: the problem, the options tried with their fig
 
 - [Where the time goes](where-time-goes.md)
 - [The commit path, and the seconds that set the p99](commit-path.md)
-- [One entry through its commit](commit-trace.md)
-- [Short entries on the shards](short-shard-entries.md)
 - [The commit pipeline](commit-pipeline.md)
 - [One commit path](one-commit-path.md)
 - [Shortening a fast commit](speculation.md)
 - [Followers answer the client](follower-answers.md)
 - [The cost of the check](gateway-speed.md)
-- [The gateway's core: ordered lots, one path, and flat orders](gateway-core.md)
 - [The node's event loop and its connections](event-loop.md)
 - [Which thread runs where](thread-placement.md)
 - [Many replicas in one process](shared-nodes.md)
@@ -78,7 +76,10 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Packets between machines](packet-rate.md)
 - [What does not shard](hot-groups.md)
 - [Scaling to ten times the peak](scale-out.md)
-- [Overload](overload.md), and the [flow control](flow-control.md) that replaced it
+- [Overload](overload.md)
+- [The gateway's core](gateway-core.md)
+- [One entry through its commit](commit-trace.md)
+- [Flow control](flow-control.md)
 
 ## Interfaces
 
@@ -91,9 +92,9 @@ Each file has one design decision: the problem, the options tried with their fig
 - [The HTTP server](http-server.md)
 - [Serving the risk desk](risk-desk.md)
 - [Revoking a token on every node](token-revocation.md)
-- [Users within a member, in one store](users.md)
 - [Shortening the manual](manual.md)
 - [Contradictions in the manual of 0.3.0](manual-contradictions.md)
+- [Users within a member, in one store](users.md)
 
 ## Verification
 

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The spreads form one chain with ratios of 1:20, and every lot margin is $100. In each product, account 0 is long 100 lots of one month
@@ -64,6 +65,21 @@ class SteepChainTest extends ScriptedTest {
         assertThat(calls).filteredOn(call -> call.getReason() != Reason.NONE).isEmpty();
         assertThat(exchange.getGateway(0).getReserveEvaluationCount() - passCount)
                 .isLessThanOrEqualTo(calls.size() + 10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "B783: with a small slice, each request takes a pass over the portfolio",
+            withExceptions = AssertionError.class)
+    void burstWhoseLinearReserveExceedsTheSliceTakesFewPasses() {
+        earnCreditBeyondTheSlice();
+        long passCount = exchange.getGateway(0).getReserveEvaluationCount();
+
+        sendBurst(60);
+        runForMs(200);
+
+        assertThat(exchange.getGateway(0).getReserveEvaluationCount() - passCount)
+                .isLessThan(15);
     }
 
     @ParameterizedTest
