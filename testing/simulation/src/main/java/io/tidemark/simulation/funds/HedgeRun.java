@@ -30,6 +30,7 @@ public final class HedgeRun {
     private final HedgeOperator operator;
     private final HedgeWorkload workload;
     private final GroupFaults faults;
+    private final MessageObserver observer;
     private final long[] commitTimesNs;
     private boolean isStarted;
 
@@ -48,7 +49,8 @@ public final class HedgeRun {
         operator = new HedgeOperator(calls, model, definition.paddingCount(), random.split());
         workload = new HedgeWorkload(exchange, definition, calls, operator, model, random.split());
         faults = new GroupFaults(exchange, model, random.split(), this::traceEvent);
-        exchange.addMessageListener(new MessageObserver(model, exchange.getLayout(), calls::findOldestSendTimeNs));
+        observer = new MessageObserver(model, exchange.getLayout(), calls::findOldestSendTimeNs);
+        exchange.addMessageListener(observer);
         exchange.addCommitListener(new PromiseCheck(exchange));
         exchange.addCommitListener((group, buffer, offset, length) -> {
             calls.pollResponses();
@@ -104,7 +106,7 @@ public final class HedgeRun {
         }
         faults.endFaults();
         exchange.waitUntilQuiescent();
-        if (model.hasConstantTerms() && !definition.hasLosingCloses() && !workload.takesSteps) {
+        if (model.hasConstantTerms() && !definition.hasLosingCloses() && !observer.mayHaveTakenStep()) {
             verifyNoShortfall();
         }
         workload.verifyRelease();

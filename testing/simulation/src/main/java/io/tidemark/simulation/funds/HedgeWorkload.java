@@ -31,7 +31,7 @@ final class HedgeWorkload {
     private final List<NewOrder> restingOrders = new ArrayList<>();
 
     /** Whether some closes are small enough for a step. */
-    final boolean takesSteps;
+    private final boolean takesSteps;
 
     HedgeWorkload(
             SimulatedExchange exchange,

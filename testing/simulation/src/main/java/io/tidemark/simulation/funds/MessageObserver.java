@@ -12,6 +12,7 @@ import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.PriceSetDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.simulation.MessageListener;
 import io.tidemark.simulation.funds.ModelAccount.ModelOrder;
 import io.tidemark.simulation.funds.ModelAccount.OrderVersion;
@@ -35,6 +36,7 @@ final class MessageObserver implements MessageListener {
     private final IntToLongFunction sendTimeFinder;
     private final Map<OrderKey, Entry> entries = new HashMap<>();
     private final Map<List<Integer>, Integer> fencedEpochsByEngineAndGateway = new HashMap<>();
+    private boolean hasStepPermitResponse;
 
     /** {@code sendTimeFinder} returns the send time of an account's oldest request without a response. */
     MessageObserver(FundsModel model, GroupLayout layout, IntToLongFunction sendTimeFinder) {
@@ -43,9 +45,15 @@ final class MessageObserver implements MessageListener {
         this.sendTimeFinder = sendTimeFinder;
     }
 
+    /** Every unfunded step needs a permit, whatever its quantity. */
+    boolean mayHaveTakenStep() {
+        return hasStepPermitResponse;
+    }
+
     @Override
     public void onMessage(int sourceGroup, int group, DirectBuffer buffer, int offset) {
         switch (Messages.getTemplateId(buffer, offset)) {
+            case StepPermitResponseDecoder.TEMPLATE_ID -> hasStepPermitResponse = true;
             case PlaceOrderDecoder.TEMPLATE_ID ->
                 onPlace(sourceGroup, group, Messages.wrapDecoder(new PlaceOrderDecoder(), buffer, offset));
             case AmendOrderDecoder.TEMPLATE_ID -> {
