@@ -1,7 +1,7 @@
 # Where the time goes
 
 The main job is `benchmarks/run load --preset tidemark --seed 302 --duration 60`: 300,000 new orders/s, audited. Releases 0.4.0 (a3958151) and 0.5.0 (17cf54b4) ran
-alternately, three times each; [Performance](../docs/performance.md#results) lists all six runs. **It is one machine** of 32 virtual cores, so threads take the place of machines.
+alternately, three times each; [another entry](measurements-17cf54b4.md) lists all six runs, and [the last section](#after-flow-control-and-the-leaders-loops) has later ones. **It is one machine** of 32 virtual cores, so threads take the place of machines.
 The table has the best run of each release, and the worst of 0.5.0. Times are in ms.
 
 | | Limit | 0.4.0, best | 0.5.0, best | 0.5.0, worst |
@@ -89,3 +89,31 @@ for (int p = 1; p < options.productCount(); p++) builder.addSpread(getName(p - 1
 
 Separate machines, more than 60 s, and rates above 300,000 orders/s. No single request was traced through its stages, so the slowest 1% are not split by cause. Polling is not separated from computing,
 nor a commit's waiting by what it waits for. The 90th percentile of threads is omitted, because no kind in the table has more than nine.
+
+## After flow control and the leaders' loops
+
+The first three columns are runs of 60 s from [Performance](../docs/performance.md#results), the last two of 20 s on another machine. Stages are mean / p99 in ms. Threads are cores used / cores waited for in a run queue.
+
+| | a3958151, seed 413 | 48039e76, seed 413 | 48039e76, seed 412 | b226cc04 | b226cc04, `--cores 27` |
+|---|---|---|---|---|---|
+| Stolen cores | 0.02 | 0.07 | 5.54 | 1.68 | 3.84 |
+| Accept: p50, p99 | 3.09, 18.0 | 2.15, 52.4 | 10.78, 269 | 4.30, 86.1 | 5.62, 32.1 |
+| Rejects | 112 | 16,937 | 411,405 | 18,109 | 28 |
+| Elections | 6 | 2 | 0 | 1 | 3 |
+| Gateway: queue | 0.28 / 2 | 0.11 / 1.5 | 0.32 / 5 | 0.26 / 5 | 0.33 / 5 |
+| commit | 1.98 / 7 | 1.47 / 10 | 4.21 / 50 | 2.84 / 20 | 3.46 / 15 |
+| Shard: commit | 4.04 / 30 | 2.84 / 20 | 6.89 / 50 | 4.98 / 30 | 4.88 / 30 |
+| apply | 0.40 / 7 | 0.17 / 3 | 0.46 / 10 | 0.25 / 5 | 0.26 / 5 |
+| Engine: commit | 1.64 / 7 | 1.38 / 10 | 3.71 / 50 | 2.59 / 20 | 2.08 / 15 |
+| One sync | 0.47 / 2 | 0.53 / 3 | 1.07 / 10 | 0.92 / 7 | 0.84 / 5 |
+| Threads `loop-gateway` | 8.2 / 0.0 | 14.1 / 0.0 | 11.5 / 0.2 | 14.5 / 0.1 | 8.6 / 0.0 |
+| `loop-engine` | 3.6 / 0.1 | 2.9 / 0.0 | 2.3 / 0.0 | 3.0 / 0.0 | 5.7 / 0.0 |
+| `loop-ledger` | 1.4 / 0.8 | 0.8 / 1.4 | 0.7 / 1.2 | 0.8 / 1.3 | 0.9 / 0.9 |
+| Followers' applies | 5.7 / 2.5 | 5.7 / 2.8 | 5.4 / 2.7 | 5.5 / 3.3 | 6.3 / 1.9 |
+| Write-ahead logs | 0.6 / 0.1 | 0.4 / 0.8 | 0.3 / 1.0 | 0.3 / 1.1 | 0.3 / 1.2 |
+| Load generator | 3.9 / 1.8 | 4.4 / 1.4 | 3.1 / 2.0 | 3.7 / 1.8 | 3.2 / 0.9 |
+| Nodes' cores | 22.0 | 25.7 | 22.3 | 25.0 | 22.6 |
+
+On the quiet host the mean of every commit fell, and the median with it, but the p99 rose. The pinned loops grew from 15 to 18, so the shards' loops and the followers' applies share fewer cores, and wait longer for them.
+That may explain the p99: with `--cores 27`, which keeps 15 loops, it was lower although more time was stolen. Each comparison is one pair of runs, and no slow second was traced, so this is a hypothesis.
+At 30,000 orders/s the nodes still use 20.8 cores, so most of their CPU time does not depend on the load.
