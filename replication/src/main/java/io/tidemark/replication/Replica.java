@@ -270,11 +270,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 state.getChannels(), environment.clock().nanoTime());
     }
 
-    /** See {@link ReplicatedLog#getCommitLatencyNs}. */
-    public long getCommitLatencyNs() {
-        return log.getCommitLatencyNs();
-    }
-
     public long getAppliedIndex() {
         return appliedIndex;
     }

@@ -91,9 +91,6 @@ public interface ReplicatedLog extends Network.Listener {
 
     long getCommitIndex();
 
-    /** Returns a leader's smoothed time from an append to its commit, or 0. */
-    long getCommitLatencyNs();
-
     /**
      * Returns, on a leader, a clock time at or before the election of the leader that appended the last entry of an earlier term,
      * or {@link #UNKNOWN_TIME}.

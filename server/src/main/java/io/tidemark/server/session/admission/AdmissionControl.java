@@ -16,15 +16,15 @@ import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares a gateway among its members. A connection's window is what the gateway applies for it in one period, plus a base. The bases are
- * equal for all members, so the rates of those that fill their windows become equal, and the log holds about one period of work.
+ * Shares a gateway among its members. A connection's window is a base plus a {@link WindowEstimator}'s size. The bases are
+ * equal for all members, so the rates of those that fill their windows become equal.
  */
 public final class AdmissionControl {
     /** All members' bases together, and the least base of a connection, as parts of the largest window. */
     private static final int BASE_DIVISOR = 64;
 
     private static final int MIN_BASE = 2 * CommandGate.MAX_BATCH_REQUEST_COUNT;
-    private static final int INITIAL_RATE_DIVISOR = 4;
+    private static final int INITIAL_WINDOW_DIVISOR = 4;
     private static final int CATCH_UP_FACTOR = 4;
     private static final long MAX_OUTAGE_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long USAGE_HALF_LIFE_NS = 2 * DrainRate.PERIOD_NS;
@@ -68,7 +68,7 @@ public final class AdmissionControl {
         boolean mayHaveBacklog =
                 listener == null || nowNs - replica.getOutage(nowNs).endNs() < WaitLimit.MAX_WAIT_NS;
         var gate = new WindowGate(
-                this, share, listener, new DrainRate(mayHaveBacklog ? 0 : computeInitialRate(maxWindow)));
+                this, share, listener, new WindowEstimator(mayHaveBacklog ? 0 : computeInitialWindow(maxWindow)));
         if (listener == null && hasShedRecently.test(user)) {
             gate.continueOverload(nowNs);
         }
@@ -80,9 +80,9 @@ public final class AdmissionControl {
         return Math.max(MIN_BASE, maxWindow / BASE_DIVISOR);
     }
 
-    /** Returns the requests per period that a new session with a window is assumed to send. */
-    public static int computeInitialRate(int maxWindow) {
-        return maxWindow / INITIAL_RATE_DIVISOR;
+    /** Returns the first estimate for a new session that keeps to its window. */
+    public static int computeInitialWindow(int maxWindow) {
+        return maxWindow / INITIAL_WINDOW_DIVISOR;
     }
 
     /** Returns the number of requests that wait for their windows. */
@@ -136,10 +136,9 @@ public final class AdmissionControl {
             return Math.max(1, requestCount / Math.max(1, activeConnectionCount));
         }
 
-        long computeWindow(DrainRate drainRate) {
+        long computeWindow(WindowEstimator estimator) {
             int base = computeBaseWindow(maxWindow / Math.max(1, activeMemberCount));
-            return Math.min(
-                    divideAmongConnections(maxWindow), divideAmongConnections(base) + drainRate.getAmountPerPeriod());
+            return Math.min(divideAmongConnections(maxWindow), divideAmongConnections(base) + estimator.getSize());
         }
 
         void recordAdmission(int requestCount, long nowNs) {

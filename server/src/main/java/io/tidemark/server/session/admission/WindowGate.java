@@ -40,7 +40,7 @@ final class WindowGate implements CommandGate {
     private final AdmissionControl control;
     private final AdmissionControl.Share share;
     private final @Nullable WindowListener listener;
-    private final DrainRate drainRate;
+    private final WindowEstimator estimator;
     private final StallTimer stallTimer = new StallTimer();
     private final WaitLimit waitLimit = new WaitLimit();
     private final Queue<Command> waitingCommands = new ArrayDeque<>();
@@ -48,7 +48,7 @@ final class WindowGate implements CommandGate {
     /** The arrival times of the waiting commands that have {@link #REMOVES_RISK}. */
     private final LongArrayQueue cancelArrivalsNs = new LongArrayQueue();
 
-    /** Holds a pair for each admitted command in flight: {@link #submittedCount} after it, and its request count. */
+    /** Holds three values for each admitted command in flight: {@link #submittedCount} after it, its request count and its time. */
     private final LongArrayQueue admittedCommands = new LongArrayQueue();
 
     private final BitSet overloadedGroups = new BitSet();
@@ -72,11 +72,11 @@ final class WindowGate implements CommandGate {
             AdmissionControl control,
             AdmissionControl.Share share,
             @Nullable WindowListener listener,
-            DrainRate drainRate) {
+            WindowEstimator estimator) {
         this.control = control;
         this.share = share;
         this.listener = listener;
-        this.drainRate = drainRate;
+        this.estimator = estimator;
     }
 
     void continueOverload(long nowNs) {
@@ -124,7 +124,7 @@ final class WindowGate implements CommandGate {
             admittedCommands.removeLong();
             long drainedCount = admittedCommands.removeLong();
             admittedInFlightCount -= drainedCount;
-            drainRate.recordProgress(drainedCount, nowNs);
+            estimator.recordAppliedRequests(drainedCount, nowNs - admittedCommands.removeLong(), nowNs);
         }
         if (requestCount > 0) {
             stallTimer.stopTimer(nowNs);
@@ -196,7 +196,7 @@ final class WindowGate implements CommandGate {
     }
 
     private boolean isWindowFull(int requestCount) {
-        return admittedInFlightCount > 0 && admittedInFlightCount + requestCount > share.computeWindow(drainRate);
+        return admittedInFlightCount > 0 && admittedInFlightCount + requestCount > share.computeWindow(estimator);
     }
 
     private boolean isExcessFull() {
@@ -223,6 +223,7 @@ final class WindowGate implements CommandGate {
             if (!overloadedGroups.get(control.group)) {
                 admittedCommands.addLong(submittedCount);
                 admittedCommands.addLong(requestCount);
+                admittedCommands.addLong(nowNs);
                 admittedInFlightCount += requestCount;
                 share.recordAdmission(requestCount, nowNs);
             }
@@ -231,7 +232,7 @@ final class WindowGate implements CommandGate {
     }
 
     private void reportWindow(WindowListener client, long nowNs) {
-        long window = share.computeWindow(drainRate);
+        long window = share.computeWindow(estimator);
         BitSet closedGroups = share.findClosedGroups(nowNs);
         boolean hasChanged = !closedGroups.equals(reportedGroups);
         boolean isDue = hasChanged || appliedCount + window - grantedCount > window / GRANT_DIVISOR;

@@ -12,46 +12,35 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** 20,000 orders/s at a gateway whose commits take about 100 ms and whose requests cost no CPU time. */
+/** B834: 20,000 orders/s whose requests cost no CPU time, while commits take two to three times the longest CPU wait. */
 class SlowCommitTest {
     private static final int ORDERS_PER_STEP = 200;
     private static final int STEP_COUNT = 300;
 
-    @TempDir
-    Path directory;
-
-    @Test
-    @ExpectedToFail(
-            value = "B834: a window holds 50 ms of requests, so longer commits limit the rate of an idle gateway",
-            withExceptions = AssertionError.class)
-    void defaultWindowRejectsNothing() throws IOException {
-        assertThat(countRejections(Map.of())).isZero();
-    }
-
-    @Test
-    void largerWindowRejectsNothing() throws IOException {
-        assertThat(countRejections(Map.of("max_requests_in_flight", "262144"))).isZero();
-    }
-
-    private long countRejections(Map<String, String> settings) throws IOException {
-        var servers = new SimulatedServers(directory, settings);
+    /** Group 0 is the gateway, and group 2 the engine. */
+    @ParameterizedTest
+    @CsvSource({"0, 25, 300", "0, 45, 300", "0, 45, 1000", "0, 70, 300", "2, 45, 300"})
+    void slowCommitsRejectNothing(int group, int maxCpuWaitMs, int slowStepCount, @TempDir Path directory)
+            throws IOException {
+        var servers = new SimulatedServers(directory, Map.of());
         TestClient alpha = servers.openSession(GATEWAY, "ALPHA");
-        for (int step = 0; step < 2 * STEP_COUNT; step++) {
+        for (int step = 0; step < STEP_COUNT + slowStepCount; step++) {
             if (step == STEP_COUNT) {
                 servers.getCluster()
-                        .getGroupNodes(GATEWAY)
-                        .forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(45)));
+                        .getGroupNodes(group)
+                        .forEach(node -> node.setMaxCpuWait(MILLISECONDS.toNanos(maxCpuWaitMs)));
             }
             alpha.sendOrders(ALPHA_ACCOUNT, ORDERS_PER_STEP);
             servers.runFor(Duration.ofMillis(10));
         }
 
-        return alpha.awaitEvents(2 * STEP_COUNT * ORDERS_PER_STEP).stream()
-                .filter(event -> event.reason() == Reason.OVERLOADED)
-                .count();
+        assertThat(alpha.awaitEvents((STEP_COUNT + slowStepCount) * ORDERS_PER_STEP).stream()
+                        .filter(event -> event.reason() == Reason.OVERLOADED)
+                        .count())
+                .isZero();
     }
 }

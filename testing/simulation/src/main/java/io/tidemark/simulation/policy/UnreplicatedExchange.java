@@ -12,7 +12,6 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.base.Invariant;
-import io.tidemark.protocol.flow.DrainRate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.reference.exchange.Exchange;
@@ -22,6 +21,7 @@ import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.server.config.tuning.Setting;
 import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.server.session.admission.AdmissionControl;
+import io.tidemark.server.session.admission.WindowEstimator;
 import io.tidemark.simulation.BackloggedRequest;
 import io.tidemark.simulation.SimulatedRequest;
 import java.time.Duration;
@@ -86,7 +86,7 @@ final class UnreplicatedExchange {
         long nextRequestId = CLIENT_ID;
         boolean hasApplied;
         long outageEndNs;
-        DrainRate drainRate = new DrainRate(AdmissionControl.computeInitialRate(MAX_WINDOW));
+        WindowEstimator estimator = new WindowEstimator(AdmissionControl.computeInitialWindow(MAX_WINDOW));
         final GrantedWindow window = new GrantedWindow(() -> nextRequestId, () -> CLIENT_ID);
 
         /** Refuses nothing, because no group of this model has a limited capacity. */
@@ -132,7 +132,7 @@ final class UnreplicatedExchange {
 
         /** Moves the waiting commands to the inputs, within the window. */
         void admitCommands() {
-            long windowSize = AdmissionControl.computeBaseWindow(MAX_WINDOW) + drainRate.getAmountPerPeriod();
+            long windowSize = AdmissionControl.computeBaseWindow(MAX_WINDOW) + estimator.getSize();
             if (nowNs >= outageEndNs) {
                 window.setEndRequestId(CLIENT_ID + appliedCount + windowSize);
             }
@@ -168,7 +168,7 @@ final class UnreplicatedExchange {
             if (outageNs > 0) {
                 commitNs += outageNs;
                 outageEndNs = commitNs;
-                drainRate = new DrainRate();
+                estimator = new WindowEstimator(/* initialSize= */ 0);
             }
             wakeups.add(new Wakeup(commitNs, index, true));
         }
@@ -192,7 +192,7 @@ final class UnreplicatedExchange {
             inFlightCount -= entryCommandCount;
             appliedCount += entryCommandCount;
             if (entryCommandCount > 0) {
-                drainRate.recordProgress(entryCommandCount, nowNs);
+                estimator.recordAppliedRequests(entryCommandCount, nowNs - entryTimeNs, nowNs);
             }
             entryLength = -1;
         }

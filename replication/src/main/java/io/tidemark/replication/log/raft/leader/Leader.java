@@ -78,10 +78,6 @@ public final class Leader {
         return pipeline.isNetworkSlow();
     }
 
-    public long getCommitLatencyNs() {
-        return pipeline.getCommitLatencyNs();
-    }
-
     public long getPreviousTermStartNs() {
         return previousTermStartNs;
     }

@@ -45,10 +45,6 @@ final class Pipeline {
         return firstIndex;
     }
 
-    long getCommitLatencyNs() {
-        return timer.getMeanLatencyNs();
-    }
-
     long getLastAppendTimeNs() {
         return lastAppendNs;
     }

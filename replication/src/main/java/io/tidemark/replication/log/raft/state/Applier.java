@@ -15,7 +15,7 @@ public final class Applier {
     private static final int MAX_BYTES_PER_POLL = 2 << 10;
 
     /** Under 1 ms of work. With less, the other replicas of the loop would leave a busy leader too little time to catch up. */
-    private static final int MAX_LEADER_BYTES_PER_POLL = 8 << 10;
+    private static final int MIN_LEADER_BYTES_PER_POLL = 8 << 10;
 
     /** A few milliseconds of work, for which a failover or a query may have to wait. */
     private static final int MAX_BYTES_PER_BATCH = 64 << 10;
@@ -129,7 +129,7 @@ public final class Applier {
                 return false;
             }
             boolean isTakingOver = isLeader && appliedTerm < context.getTerm();
-            int maxBytesPerPoll = isLeader ? MAX_LEADER_BYTES_PER_POLL : MAX_BYTES_PER_POLL;
+            int maxBytesPerPoll = isLeader ? computeLeaderBytesPerPoll() : MAX_BYTES_PER_POLL;
             int maxByteCount = usesBackground || isTakingOver ? MAX_BYTES_PER_BATCH : maxBytesPerPoll;
             batchCommitIndex = context.getCommitIndex();
             batchEndIndex = context.log.readRecords(appliedIndex + 1, context.getCommitIndex(), maxByteCount, records);
@@ -145,6 +145,13 @@ public final class Applier {
             saveSnapshot();
         }
         return canApplyEntry();
+    }
+
+    /** A fixed amount would limit the rate of a leader whose loop iterates slowly, so it applies half of a long backlog. */
+    private int computeLeaderBytesPerPoll() {
+        long backlogBytes =
+                context.log.countBytesAfter(appliedIndex) - context.log.countBytesAfter(context.getCommitIndex());
+        return (int) Math.min(MAX_BYTES_PER_BATCH, Math.max(MIN_LEADER_BYTES_PER_POLL, backlogBytes / 2));
     }
 
     private void saveSnapshot() {
