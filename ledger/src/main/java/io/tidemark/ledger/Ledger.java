@@ -34,6 +34,7 @@ import io.tidemark.ledger.state.Valuation;
 import io.tidemark.ledger.transfer.Transfers;
 import io.tidemark.ledger.valuation.FeedMonitor;
 import io.tidemark.ledger.valuation.LateMembers;
+import io.tidemark.ledger.valuation.RemovedCreditHolds;
 import io.tidemark.ledger.valuation.RevaluationScheduler;
 import io.tidemark.ledger.valuation.TermsCredits;
 import io.tidemark.ledger.valuation.UnreportedFillHolds;
@@ -142,6 +143,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final FundsMonitor monitor;
     private final PositionLimits limits;
     private final TermsCredits termsCredits;
+    private final RemovedCreditHolds creditHolds;
     private final Confirmations confirmations;
     private final UnreportedFillHolds fillHolds;
     private final EngineFeeds feeds;
@@ -176,7 +178,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         monitor = new FundsMonitor(shard, marks, members, corrector, leases, feedMonitor);
         limits = new PositionLimits(shard);
         termsCredits = new TermsCredits(shard, members);
-        confirmations = new Confirmations(shard, members, corrector, monitor, termsCredits);
+        creditHolds = new RemovedCreditHolds(shard, members);
+        confirmations = new Confirmations(shard, members, corrector, monitor, termsCredits, creditHolds);
         fillHolds = new UnreportedFillHolds(shard, members, monitor.exposures);
         feeds = new EngineFeeds(shard, marks, feedMonitor, members, corrector, limits, confirmations);
         deferrals = new DenialDeferrals(shard, marks, members, corrector, monitor, termsCredits);
@@ -453,12 +456,14 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private void publishFills() {
         members.drainChangedMembers(monitor::onMarginChanged);
         termsCredits.updateChangedAccounts();
+        creditHolds.updateHolds(monitor::onFiguresChanged);
         fillHolds.releaseReportedFills();
     }
 
     private void onRevalued(LedgerMember member) {
         monitor.onFiguresChanged(member);
         termsCredits.onRevalued(member);
+        creditHolds.reviewMember(member);
         deferrals.tryEndDeferral(member);
     }
 
@@ -479,6 +484,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         timerNs = Math.min(timerNs, deferrals.getNextDeadlineNs());
         timerNs = Math.min(timerNs, receiver.getExceededLimits().getNextDeadlineNs());
         timerNs = Math.min(timerNs, lateMembers.getNextDeadlineNs());
+        timerNs = Math.min(timerNs, creditHolds.getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 
@@ -497,6 +503,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         confirmations.writeSnapshot(output);
         termsCredits.writeSnapshot(output);
         fillHolds.writeSnapshot(output);
+        creditHolds.writeSnapshot(output);
         monitor.unreachableEngines.writeSnapshot(output);
         Snapshots.writeBits(output, monitor.upgradingGateways);
         deferrals.writeSnapshot(output);
@@ -528,6 +535,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         confirmations.readSnapshot(input);
         termsCredits.readSnapshot(input);
         fillHolds.readSnapshot(input);
+        creditHolds.readSnapshot(input);
         monitor.unreachableEngines.readSnapshot(input);
         Snapshots.readBits(input, monitor.upgradingGateways);
         deferrals.readSnapshot(input);

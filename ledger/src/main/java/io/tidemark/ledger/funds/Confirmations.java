@@ -5,6 +5,7 @@ import io.tidemark.ledger.state.HedgeCredits;
 import io.tidemark.ledger.state.LedgerMember;
 import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
+import io.tidemark.ledger.valuation.RemovedCreditHolds;
 import io.tidemark.ledger.valuation.RevaluationScheduler;
 import io.tidemark.ledger.valuation.TermsCredits;
 import io.tidemark.protocol.base.Snapshots;
@@ -37,6 +38,7 @@ public final class Confirmations {
     private final RevaluationScheduler corrector;
     private final FundsMonitor monitor;
     private final TermsCredits termsCredits;
+    private final RemovedCreditHolds creditHolds;
 
     /** By gateway, the contract, long lots and short lots of each message of a confirmation that is not complete yet. */
     private final LongArrayList[] pendingLots;
@@ -52,12 +54,14 @@ public final class Confirmations {
             Members members,
             RevaluationScheduler corrector,
             FundsMonitor monitor,
-            TermsCredits termsCredits) {
+            TermsCredits termsCredits,
+            RemovedCreditHolds creditHolds) {
         this.shard = shard;
         this.members = members;
         this.corrector = corrector;
         this.monitor = monitor;
         this.termsCredits = termsCredits;
+        this.creditHolds = creditHolds;
         credits = members.getHedgeCredits();
         firstUnreclaimedEpochs = new int[shard.layout.gatewayCount()];
         pendingLots = new LongArrayList[firstUnreclaimedEpochs.length];
@@ -74,6 +78,7 @@ public final class Confirmations {
             monitor.requireMarginCallReview(member);
         }
         termsCredits.onPositionsChanged(credit);
+        creditHolds.onPositionsChanged(member, credit);
     }
 
     public void onConfirmation(int gateway, PositionConfirmationDecoder message) {
@@ -130,6 +135,9 @@ public final class Confirmations {
     void onExpiry(LedgerMember member, int account) {
         if (!tryConfirmReclaimedAccount(member, account) && hasExpiredLots(account)) {
             changePositions(member, credits.getOrAddCredit(account), () -> updateExpiredLots(account));
+        }
+        if (credits.getConfirmedPositions().getEntryCount(account) > 0) {
+            creditHolds.onPositionsChanged(member, credits.getOrAddCredit(account));
         }
     }
 
@@ -202,6 +210,7 @@ public final class Confirmations {
         corrector.addConfirmedCredit(member, credit, /* sign= */ 1);
         credits.onPositionsChanged(member, credit);
         termsCredits.onPositionsChanged(credit);
+        creditHolds.onPositionsChanged(member, credit);
         members.markChanged(member);
     }
 

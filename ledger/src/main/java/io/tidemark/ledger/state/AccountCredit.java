@@ -27,6 +27,9 @@ public final class AccountCredit {
     /** What the account's fills can release too early, as its gateway has computed it. The pool blocks that amount. */
     public long carriedDeficit;
 
+    /** The credit that unconfirmed fills have removed, as far as the pool blocks it. */
+    public long removedCreditHold;
+
     // Caches, which are not in snapshots.
     int listIndex = NOT_LISTED;
     long creditChange;
@@ -42,12 +45,17 @@ public final class AccountCredit {
     }
 
     boolean hasInitialState() {
-        return epoch == 0 && withheldCredit == 0 && retainedMargin == 0 && termsCredit == 0 && carriedDeficit == 0;
+        return epoch == 0
+                && withheldCredit == 0
+                && retainedMargin == 0
+                && termsCredit == 0
+                && carriedDeficit == 0
+                && removedCreditHold == 0;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
         output.writeInt(epoch);
-        Snapshots.writeLongs(output, withheldCredit, retainedMargin, termsCredit, carriedDeficit);
+        Snapshots.writeLongs(output, withheldCredit, retainedMargin, termsCredit, carriedDeficit, removedCreditHold);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -56,5 +64,6 @@ public final class AccountCredit {
         retainedMargin = input.readLong();
         termsCredit = input.readLong();
         carriedDeficit = input.readLong();
+        removedCreditHold = input.readLong();
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.ledger.state;
 import io.tidemark.ledger.hedge.CreditCache;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.MarginMath;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -149,7 +150,8 @@ public final class HedgeCredits {
         for (AccountCredit credit : listUnconfirmedAccounts(member)) {
             if (filter.test(credit)) {
                 long creditChange = WideSum.clampResult(computeCreditChange(member, credit));
-                cents = WideSum.clampResult(cents + Math.max(0, creditChange + credit.getRetainedMargin()));
+                cents = WideSum.clampResult(
+                        cents + Math.max(0, creditChange + credit.getRetainedMargin()) + credit.removedCreditHold);
             }
         }
         return cents;
@@ -158,6 +160,11 @@ public final class HedgeCredits {
     /** Returns the part of the account's close reserve that its unconfirmed fills have used, or that they will free. */
     public long computeUsedReserve(LedgerMember member, AccountCredit credit) {
         return Math.max(-WideSum.clampResult(computeCreditChange(member, credit)), credit.getRetainedMargin());
+    }
+
+    /** Returns the credit that the account's unconfirmed fills have removed, less the margin that the shard has retained from them. */
+    public long computeUnretainedCredit(LedgerMember member, AccountCredit credit) {
+        return MarginMath.capCents(computeUsedReserve(member, credit) - credit.getRetainedMargin());
     }
 
     /** Returns the accounts whose confirmed positions differ from the reported ones, in no particular order. */

@@ -2,6 +2,7 @@ package io.tidemark.ledger.state;
 
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.MarginMath;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -46,6 +47,9 @@ public final class LedgerMember {
 
     /** The arrival of the last fill at a worse price than the mark. */
     public long lastLosingFillTimeNs;
+
+    /** Owned by {@code RemovedCreditHolds}. */
+    public long holdReviewTimeNs = StateMachine.NO_DEADLINE;
 
     // Of the current trading day.
     public long openingCash;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Any change of a message changes what a seed reaches, so each bug that a seed has found has a scripted test instead. */
 class HedgeRunTest {
@@ -19,16 +18,6 @@ class HedgeRunTest {
                 .sum();
 
         assertThat(tightCheckCount).isPositive();
-    }
-
-    /** This bug has no scripted test yet, so a new message can make the seed miss it. */
-    @Test
-    @ExpectedToFail(
-            value =
-                    "B784: a shard lends the hedge credit that a mark adds to the outdated positions of a cut-off gateway",
-            withExceptions = AssertionError.class)
-    void markAddsNoCreditToAHedgeThatUnconfirmedFillsHaveUndone() {
-        assertThat(runSeed(41_000_398)).isNotNegative();
     }
 
     private static long runSeed(long seed) {

@@ -75,7 +75,7 @@ final class CloseSections {
         Snapshots.writeEach(output, accounts, account -> {
             output.writeInt(account);
             output.writeInt(findUnsettledEpoch(account));
-            Snapshots.writeLongs(output, 0, 0, /* termsCredit */ getBlockedCents(account), 0);
+            Snapshots.writeLongs(output, 0, 0, /* termsCredit */ getBlockedCents(account), 0, 0);
             output.writeBoolean(/* hasExpiredLots */ false);
         });
         for (int gateway = 0; gateway < shard.layout.gatewayCount(); gateway++) {
@@ -100,6 +100,8 @@ final class CloseSections {
             output.writeLong(loss.cents());
         });
         output.writeInt(/* reportedBusts */ 0);
+        output.writeLong(/* nextReviewTimeNs */ Long.MAX_VALUE);
+        output.writeInt(/* holdReviewTimeNs */ 0);
 
         for (BitSet engines : getField(gatewayPositions, "unreachableEngines", BitSet[].class)) {
             Snapshots.writeBits(output, engines);
