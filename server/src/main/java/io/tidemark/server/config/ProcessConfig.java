@@ -2,7 +2,6 @@ package io.tidemark.server.config;
 
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -10,10 +9,9 @@ import java.util.regex.Pattern;
  *
  * @param name such as {@code node-2}. A process with one replica has that replica's name
  * @param loops for each event loop, the ids of its replicas in ascending order
- * @param leaderIds the replicas that the topology file names as the preferred leaders of their groups
  * @param dataDirectory holds the write-ahead log. A process with one replica uses that replica's directory
  */
-public record ProcessConfig(String name, List<List<Integer>> loops, Set<Integer> leaderIds, Path dataDirectory) {
+public record ProcessConfig(String name, List<List<Integer>> loops, Path dataDirectory) {
     private static final Pattern SHARED_NAME = Pattern.compile("node-(0|[1-9][0-9]{0,2})");
 
     /** Returns whether {@code name} can be the value of the key {@code process}. */

@@ -18,16 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Assigns replicas to shared processes and their event loops.
  *
  * <p>Groups are placed on few distinct sets of three processes, so that a packet carries the entries of many groups. Each
- * role has its own loops, so that a correction or a sweep of a book never delays an accept. With enough cores, the followers
- * of gateways and engines have further loops, so that no acknowledgement waits for a leader's applies (journal/commit-trace.md).
+ * role has its own loops, so that a correction or a sweep of a book never delays an accept.
  */
 public final class ReplicaPlacement {
     public static final int MAX_CORE_COUNT = 4_096;
 
     private static final int SET_SIZE = ReplicaIds.REPLICA_COUNT;
-
-    /** With fewer cores, the leaders need all loops. */
-    private static final int MIN_CORE_COUNT_FOR_FOLLOWER_LOOPS = 10;
 
     /** Three to five processes, which take groups in turn. */
     private static final class Ring {
@@ -48,7 +44,6 @@ public final class ReplicaPlacement {
     private final GroupLayout layout;
     private final int coresPerProcess;
     private final int[] processes;
-    private final BitSet leaders;
 
     public ReplicaPlacement(GroupLayout layout, int processCount, int coresPerProcess) {
         this(layout, assignProcesses(layout, processCount), coresPerProcess);
@@ -58,7 +53,6 @@ public final class ReplicaPlacement {
         this.layout = layout;
         this.processes = processes;
         this.coresPerProcess = coresPerProcess;
-        leaders = selectLeaders();
     }
 
     /** Places the replicas of a new cluster. Returns null for one process a replica. */
@@ -110,72 +104,27 @@ public final class ReplicaPlacement {
     /** Returns the lines of the topology file that place a replica. */
     public String formatKeys(int replicaId) {
         return "process = " + TomlTable.quoteString(ProcessConfig.formatName(getProcess(replicaId))) + "\nloop = "
-                + getLoop(replicaId) + "\n" + (leaders.get(replicaId) ? "leader = true\n" : "");
+                + getLoop(replicaId) + "\n";
     }
 
     int getProcess(int replicaId) {
         return processes[replicaId];
     }
 
-    /** The loops of gateways come first, then those of engines, of shards, and of followers. */
     private int getLoop(int replicaId) {
         Role role = getRole(replicaId);
-        if (hasLeaderLoops(role) && !leaders.get(replicaId)) {
-            int leaderId = leaders.nextSetBit(ReplicaIds.getNode(ReplicaIds.getGroup(replicaId), 0));
-            int leaderLoopCount = countLoops(Role.GATEWAY) + countLoops(Role.ENGINE);
-            // Each survivor takes half of a failed node's leaders, so the followers of two loops become the load of
-            // one.
-            return leaderLoopCount
-                    + countLoops(Role.LEDGER)
-                    + getLoop(leaderId) * (leaderLoopCount / 2) / leaderLoopCount;
-        }
         int firstLoop = Stream.of(Role.values())
                 .takeWhile(earlier -> earlier != role)
                 .mapToInt(this::countLoops)
                 .sum();
-        long rank = countSimilarReplicas(
-                replicaId, IntStream.range(0, replicaId).filter(other -> leaders.get(other) == leaders.get(replicaId)));
+        long rank = IntStream.range(0, replicaId)
+                .filter(other -> processes[other] == processes[replicaId] && getRole(other) == role)
+                .count();
         return firstLoop + (int) (rank % countLoops(role));
     }
 
-    /** Spreads the leaders of each role that has loops for them over the processes. The {@link Topology} selects the others. */
-    private BitSet selectLeaders() {
-        var selected = new BitSet();
-        Comparator<Integer> order = Comparator.<Integer>comparingLong(
-                        replicaId -> countSimilarReplicas(replicaId, selected.stream()))
-                // A process with fewer later replicas has fewer further chances to get its share.
-                .thenComparingLong(
-                        replicaId -> countSimilarReplicas(replicaId, IntStream.range(replicaId, processes.length)))
-                .thenComparingLong(replicaId -> selected.stream()
-                        .filter(other -> processes[other] == processes[replicaId])
-                        .count());
-        for (int group = 0; group < layout.getGroupCount(); group++) {
-            if (hasLeaderLoops(layout.getRole(group))) {
-                selected.set(IntStream.range(ReplicaIds.getNode(group, 0), ReplicaIds.getNode(group + 1, 0))
-                        .boxed()
-                        .min(order)
-                        .orElseThrow());
-            }
-        }
-        return selected;
-    }
-
-    private boolean hasLeaderLoops(Role role) {
-        return role != Role.LEDGER && coresPerProcess >= MIN_CORE_COUNT_FOR_FOLLOWER_LOOPS;
-    }
-
-    /** Counts the {@code candidates} that have the process and the role of {@code replicaId}. */
-    private long countSimilarReplicas(int replicaId, IntStream candidates) {
-        return candidates
-                .filter(other -> processes[other] == processes[replicaId] && getRole(other) == getRole(replicaId))
-                .count();
-    }
-
-    /** Omits the followers' loops. All loops leave about 40% of the cores to the followers' applies, the write-ahead log and the kernel. */
+    /** The loops leave almost half of the cores to the followers, the write-ahead log and the kernel. */
     private int countLoops(Role role) {
-        if (hasLeaderLoops(role)) {
-            return role == Role.GATEWAY ? 3 * coresPerProcess / 10 : Math.round(coresPerProcess / 10f);
-        }
         return Math.max(1, (int) Math.round(0.56 * coresPerProcess * getShare(role)));
     }
 

@@ -92,7 +92,7 @@ public record Topology(
     }
 
     /**
-     * Returns the replica of {@code group} that should lead: the one with {@code leader = true}, or else so that each role's leaders spread evenly over the hosts,
+     * Returns the replica of {@code group} that should lead, so that each role's leaders spread evenly over the hosts,
      * then over their processes, and then over those processes' loops.
      */
     public int getPreferredLeader(int group) {
@@ -122,9 +122,7 @@ public record Topology(
                     .toArray();
             ReplicaDefinition leader = Collections.min(
                     scopes.keySet(),
-                    Comparator.comparing((ReplicaDefinition node) ->
-                                    !getProcessOf(node.id()).leaderIds().contains(node.id()))
-                            .thenComparingInt(node -> counts.apply(node)[0])
+                    Comparator.<ReplicaDefinition>comparingInt(node -> counts.apply(node)[0])
                             .thenComparingLong(this::countLaterReplicasOfRoleOnHost)
                             .thenComparing(counts, Arrays::compare));
             listLeaderScopes(leader).forEach(scope -> leaderCounts.merge(scope, 1, Integer::sum));

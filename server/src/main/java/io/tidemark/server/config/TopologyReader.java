@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toUnmodifiableList;
-import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
@@ -19,7 +18,6 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -105,16 +103,7 @@ final class TopologyReader {
             throw root.createError("node " + name + " is missing; each group needs the replicas a, b and c");
         }
         table.checkKeys(
-                "name",
-                "host",
-                "port",
-                "http_port",
-                "fix_port",
-                "bind_host",
-                "data_directory",
-                "process",
-                "loop",
-                "leader");
+                "name", "host", "port", "http_port", "fix_port", "bind_host", "data_directory", "process", "loop");
         if (table.hasKey("fix_port") && layout.getRole(ReplicaIds.getGroup(node)) != Role.GATEWAY) {
             throw table.createError("fix_port applies to gateways only, not to " + name);
         }
@@ -158,18 +147,9 @@ final class TopologyReader {
             Path directory = ProcessConfig.isValidName(name)
                     ? dataDirectory.resolve(name)
                     : replicas.get(0).dataDirectory();
-            Set<Integer> leaderIds = replicas.stream()
-                    .filter(this::isNamedLeader)
-                    .map(ReplicaDefinition::id)
-                    .collect(toUnmodifiableSet());
-            processes.add(new ProcessConfig(name, List.copyOf(loops.values()), leaderIds, directory));
+            processes.add(new ProcessConfig(name, List.copyOf(loops.values()), directory));
         });
         return List.copyOf(processes);
-    }
-
-    private boolean isNamedLeader(ReplicaDefinition node) {
-        TomlTable table = requireNonNull(nodeTables.get(node.name()));
-        return table.hasKey("leader") && table.getBoolean("leader");
     }
 
     private int readLoop(ReplicaDefinition node) {

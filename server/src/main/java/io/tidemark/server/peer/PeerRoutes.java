@@ -30,11 +30,9 @@ public final class PeerRoutes {
         for (int replicaId : replicaIds) {
             for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
                 int peer = ReplicaIds.getNode(ReplicaIds.getGroup(replicaId), replica);
-                List<Integer> peerLoop = topology.getProcessOf(peer).getLoop(peer);
-                int address = peerLoop.get(0);
+                int address = topology.getProcessOf(peer).getLoop(peer).get(0);
                 partners.set(address, peer != replicaId);
-                hasUniformPartners &= peerLoop.size() == replicaIds.size()
-                        && address == ReplicaIds.getNode(ReplicaIds.getGroup(replicaIds.get(0)), replica);
+                hasUniformPartners &= address == ReplicaIds.getNode(ReplicaIds.getGroup(replicaIds.get(0)), replica);
             }
         }
         for (ProcessConfig process : topology.processes()) {
@@ -69,7 +67,7 @@ public final class PeerRoutes {
         return partners.get(address);
     }
 
-    /** Returns whether all groups of this loop have their replicas on the same three loops, in the same order, and those hold no others. */
+    /** Returns whether all groups of this loop have their replicas on the same three loops, in the same order. */
     public boolean hasUniformPartners() {
         return hasUniformPartners;
     }

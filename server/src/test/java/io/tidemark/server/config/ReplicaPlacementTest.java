@@ -7,7 +7,6 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.edit.TopologyEditor;
-import io.tidemark.server.peer.PeerRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,9 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplicaPlacementTest {
     private static final GroupLayout FULL_LAYOUT = new GroupLayout(48, 16, 4);
@@ -78,40 +75,6 @@ class ReplicaPlacementTest {
                         assertThat(hosts).allMatch(host -> Collections.frequency(hosts, host) <= hosts.size() / 2 + 1));
     }
 
-    @ParameterizedTest
-    @CsvSource({"3, 10", "3, 32", "4, 16", "11, 16"})
-    void largeHostsKeepGatewayLeadersAndFollowersOnDifferentLoops(int hostCount, int coreCount) throws IOException {
-        Topology topology = Topology.read(PlacedTopologies.writeTopology(
-                directory, FULL_LAYOUT, hostCount, new ReplicaPlacement(FULL_LAYOUT, hostCount, coreCount)));
-
-        List<Integer> leaders = FULL_LAYOUT
-                .listGroups(Role.GATEWAY)
-                .mapToObj(group -> ReplicaIds.getNode(group, topology.getPreferredLeader(group)))
-                .toList();
-
-        assertThat(computeSpread(topology, leaders)).isLessThanOrEqualTo(1);
-        for (int leader : leaders) {
-            List<Integer> loop = topology.getProcessOf(leader).getLoop(leader);
-            assertThat(loop).isSubsetOf(leaders);
-            assertThat(new PeerRoutes(topology, loop).hasUniformPartners())
-                    .as("the balancer would move leaders to the followers' loops")
-                    .isFalse();
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {10, 16, 20, 32})
-    void failureOfANodeLeavesEachLoopAboutAsManyLeadersAsBefore(int coreCount) throws IOException {
-        Topology topology = Topology.read(PlacedTopologies.writeTopology(
-                directory, FULL_LAYOUT, 3, new ReplicaPlacement(FULL_LAYOUT, 3, coreCount)));
-
-        long healthyCount = countLeadersOfFullestLoop(topology, /* failedReplica= */ -1);
-
-        for (int replica = 0; replica < ReplicaIds.REPLICA_COUNT; replica++) {
-            assertThat(countLeadersOfFullestLoop(topology, replica)).isLessThanOrEqualTo(healthyCount + 1);
-        }
-    }
-
     @Test
     void everyProcessCountLeavesNoProcessEmpty() throws IOException {
         var layout = new GroupLayout(4, 2, 1);
@@ -129,7 +92,7 @@ class ReplicaPlacementTest {
         String originalText = Files.readString(file);
         Topology original = Topology.read(file);
 
-        TopologyEditor.writePlacement(file, ReplicaPlacement.planMove(original, 13, 16));
+        TopologyEditor.writePlacement(file, ReplicaPlacement.planMove(original, 13, 8));
         Topology shared = Topology.read(file);
 
         assertThat(shared.nodes()).isEqualTo(original.nodes());
@@ -151,17 +114,6 @@ class ReplicaPlacementTest {
         assertThat(moved.nodes())
                 .allSatisfy(node -> assertThat(moved.getProcessOf(node.id()).name())
                         .isEqualTo(original.getProcessOf(node.id()).name()));
-    }
-
-    private static long countLeadersOfFullestLoop(Topology topology, int failedReplica) {
-        Map<List<Integer>, Long> leaderCounts = new HashMap<>();
-        FULL_LAYOUT.listGroups(Role.GATEWAY).forEach(group -> {
-            int replica = topology.getPreferredLeader(group);
-            int offset = replica == failedReplica ? topology.getSuccessorOffset(group) : 0;
-            int leader = ReplicaIds.getNode(group, (replica + offset) % ReplicaIds.REPLICA_COUNT);
-            leaderCounts.merge(topology.getProcessOf(leader).getLoop(leader), 1L, Long::sum);
-        });
-        return Collections.max(leaderCounts.values());
     }
 
     private static String getHost(Topology topology, int group, int replica) {

@@ -12,9 +12,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Changes the keys {@code process}, {@code loop} and {@code leader} of a topology file, and keeps its other lines and comments. */
+/** Changes the keys {@code process} and {@code loop} of a topology file, and keeps its other lines and comments. */
 public final class TopologyEditor {
-    private static final Pattern PLACEMENT_LINE = Pattern.compile("(?m)^[ \\t]*(process|loop|leader)[ \\t]*=.*\\R?");
+    private static final Pattern PLACEMENT_LINE = Pattern.compile("(?m)^[ \\t]*(process|loop)[ \\t]*=.*\\R?");
 
     private TopologyEditor() {}
 
