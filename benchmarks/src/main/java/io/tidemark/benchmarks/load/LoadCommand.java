@@ -5,12 +5,15 @@ import io.tidemark.margin.opening.ExchangeReader;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.scenario.Workload;
+import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.tape.Tape;
 import io.tidemark.workload.tape.TapeReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -33,6 +36,9 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     LoadOptions options = new LoadOptions();
 
+    @Mixin
+    NodeFault nodeFault = new NodeFault();
+
     @Option(
             names = "--exchange",
             paramLabel = "DIR",
@@ -40,19 +46,12 @@ public final class LoadCommand implements Callable<Integer> {
     @Nullable
     Path exchangeDirectory;
 
-    @Option(
-            names = "--kill-leader",
-            paramLabel = "GROUP",
-            description = "Send SIGKILL to the leader of a group, such as gateway-0, in the middle of the tape.")
-    @Nullable
-    String killedGroup;
-
     @Option(names = "--report", paramLabel = "FILE", description = "Write the report of 'tidemark replay'.")
     @Nullable
     Path reportFile;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = exchangeDirectory == null
                 ? WorkloadGenerator.generate(workloadArguments.createBuilder().build())
                 : new Workload(
@@ -60,17 +59,14 @@ public final class LoadCommand implements Callable<Integer> {
                         TapeReader.read(exchangeDirectory.resolve(Workload.TAPE_FILE_NAME)));
         Tape tape = workload.tape();
         Bounds.checkRange("tape row count", tape.getRowCount(), 1, Integer.MAX_VALUE);
-        long killSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1)
+        long middleSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1)
                 / 2e6
                 / options.schedule.createOptions().speed());
-        try (LoadRun run = LoadRun.startCluster(workload, options)) {
-            ProcessHandle leader = killedGroup == null ? null : run.findLeader(killedGroup);
+        try (LoadRun run = nodeFault.startCluster(workload, options)) {
+            var fault = new FutureTask<>(nodeFault.prepareFault(run, middleSecond));
             LoadResult result = run.playTape(
-                    (second, answeredCount) -> {
-                        if (leader != null && second == killSecond) {
-                            leader.destroyForcibly();
-                        }
-                    },
+                    Replay.ProgressListener.NONE,
+                    fault,
                     unaudited -> spec.commandLine().getErr().println("before the audit: " + unaudited.formatLine()));
             if (reportFile != null) {
                 Files.writeString(reportFile, result.report().formatJson(/* includesHistograms= */ false));
@@ -78,6 +74,8 @@ public final class LoadCommand implements Callable<Integer> {
             spec.commandLine()
                     .getErr()
                     .println("stages, mean/p99: " + result.figures().stageTimes());
+            spec.commandLine().getErr().println(result.formatDetails());
+            fault.get().lines().forEach(spec.commandLine().getOut()::println);
             spec.commandLine().getOut().println(result.formatLine());
             return result.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
         }

@@ -59,6 +59,14 @@ public record LoadResult(
         return String.join(" ", formatLatencies(), formatCredit(), formatCost(), formatVerdict());
     }
 
+    /** Returns the accept p99 of each second in milliseconds, and the rejected orders by reason. */
+    public String formatDetails() {
+        LatencyDistribution accept = report.getLatency(LatencyKind.ACCEPT);
+        return LongStream.range(0, accept.getSecondCount())
+                .mapToObj(second -> Long.toString(Math.round(accept.getPercentileUs(99, second, second + 1) / 1e3)))
+                .collect(Collectors.joining(",", "p99_by_second=", " rejects=" + report.getRejectsByReason()));
+    }
+
     private String formatLatencies() {
         LatencyDistribution accept = report.getLatency(LatencyKind.ACCEPT);
         LatencyDistribution cancel = report.getLatency(LatencyKind.CANCEL);

@@ -5,9 +5,10 @@ import io.tidemark.audit.ClusterAudit;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeProcess;
-import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.Topology;
 import io.tidemark.server.loop.CorePinning;
 import io.tidemark.simulation.process.PartitionProxy;
 import io.tidemark.workload.generate.scenario.Workload;
@@ -27,9 +28,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.agrona.CloseHelper;
 import org.agrona.IoUtil;
 import org.jspecify.annotations.Nullable;
@@ -68,25 +71,27 @@ public final class LoadRun implements AutoCloseable {
         return run;
     }
 
-    /** Starts a cluster in which {@link #setPartition} can cut off {@code group}. Its nodes cannot be restarted. */
-    public static LoadRun startClusterWithProxy(Workload workload, LoadOptions options, int group)
+    /** Starts a cluster in which {@link #setPartition} can cut off the selected nodes, which cannot be restarted. */
+    public static LoadRun startClusterWithProxy(
+            Workload workload, LoadOptions options, Function<Topology, List<ProcessConfig>> selector)
             throws IOException, InterruptedException {
         if (options.usesTls) {
             throw new InvalidInputException(
                     "--tls is not available with a partition, whose proxy reads each connection's first frame");
         }
         long startNs = System.nanoTime();
-        LoadRun run = new LoadRun(workload, options, ProxiedGroup.HOST_NAME);
-        var proxiedGroup = new ProxiedGroup(run.cluster, group);
-        run.proxy = proxiedGroup.startProxy();
-        proxiedGroup.startNodes(options.javaOptions);
+        LoadRun run = new LoadRun(workload, options, ProxiedNodes.HOST_NAME);
+        var proxiedNodes = new ProxiedNodes(run.cluster, selector.apply(run.cluster.topology()));
+        proxiedNodes.startNodes(options.javaOptions);
+        FutureTask<PartitionProxy> proxyStart = startTask("start-proxy", proxiedNodes::startProxy);
         run.startMissingNodes();
         run.nodes.awaitAllNodes(START_TIMEOUT);
+        run.proxy = awaitTask(proxyStart, "the proxy cannot start");
         run.startDuration = Duration.ofNanos(System.nanoTime() - startNs);
         return run;
     }
 
-    /** Applies to the connections between the group of {@link #startClusterWithProxy} and everything else. */
+    /** Applies to the connections between the nodes of {@link #startClusterWithProxy} and everything else. */
     public void setPartition(PartitionProxy.Partition partition) {
         Objects.requireNonNull(proxy, "the cluster was started without a proxy").setPartition(partition);
     }
@@ -108,15 +113,18 @@ public final class LoadRun implements AutoCloseable {
         return Objects.requireNonNull(history, "no tape was played, or the audit was skipped");
     }
 
-    /** Returns the process that leads {@code groupName}, such as {@code gateway-0}. */
-    public ProcessHandle findLeader(String groupName) throws IOException {
+    /** Returns the node that leads {@code groupName}, such as {@code gateway-0}. */
+    ProcessConfig findLeaderNode(String groupName) throws IOException {
         return nodes.listNodes().stream()
                 .filter(node -> node.leader() && node.group().equals(groupName))
                 .findFirst()
-                .map(NodeReport::pid)
-                .flatMap(ProcessHandle::of)
+                .map(node -> cluster.topology().getProcess(node.process()))
                 .orElseThrow(
                         () -> new InvalidInputException("the cluster has no group '" + groupName + "' with a leader"));
+    }
+
+    ProcessHandle findProcess(ProcessConfig node) throws IOException {
+        return new NodeProcess(cluster, node).findProcess().orElseThrow();
     }
 
     /** Starts a node that has stopped, without waiting for it. */
@@ -126,11 +134,11 @@ public final class LoadRun implements AutoCloseable {
 
     /** Plays the workload's tape, and then audits the cluster. Throws a {@code Violation} if the audit fails. */
     public LoadResult playTape(Replay.ProgressListener listener) throws IOException, InterruptedException {
-        return playTape(listener, unaudited -> {});
+        return playTape(listener, new FutureTask<>(() -> ""), unaudited -> {});
     }
 
-    /** Also passes the result so far to {@code beforeAudit}, unless the audit is skipped. */
-    LoadResult playTape(Replay.ProgressListener listener, Consumer<LoadResult> beforeAudit)
+    /** Also runs {@code fault} beside the tape and waits for it, and passes the result so far to {@code beforeAudit} if an audit follows. */
+    LoadResult playTape(Replay.ProgressListener listener, FutureTask<?> fault, Consumer<LoadResult> beforeAudit)
             throws IOException, InterruptedException {
         ReplayOptions replayOptions = options.createReplayOptions();
         Tape tape = workload.tape();
@@ -145,11 +153,15 @@ public final class LoadRun implements AutoCloseable {
         try (var monitor = new ClusterMonitor(cluster, endSecond)) {
             report = replay.recordTape(tape, replayOptions, history, (second, answeredCount) -> {
                 if (second == 0) {
+                    new Thread(fault, "fault").start();
                     CorePinning.avoidClaimedCores(Replay.THREAD_NAME);
                 }
                 listener.onProgress(second, answeredCount);
                 monitor.takeSample(second);
             });
+            // The progress listener never runs for a tape that ends at once.
+            fault.run();
+            awaitTask(fault, "the node has not failed or returned");
             figures = monitor.collectFigures();
         }
         var unaudited =
@@ -164,15 +176,27 @@ public final class LoadRun implements AutoCloseable {
             }
         }
         long auditStartNs = System.nanoTime();
-        var offBookP99Us = new FutureTask<>(() -> OffBookLatency.measureP99Us(cluster.topology(), getHistory()));
-        new Thread(offBookP99Us, "off-book-latency").start();
+        var offBookP99Us =
+                startTask("off-book-latency", () -> OffBookLatency.measureP99Us(cluster.topology(), getHistory()));
         AuditReport audit = ClusterAudit.runWithHistory(cluster.topology(), history);
+        OptionalLong p99Us = awaitTask(offBookP99Us, "the off-book latency cannot be read from the logs");
+        Duration auditDuration = Duration.ofNanos(System.nanoTime() - auditStartNs);
+        return new LoadResult(startDuration, auditDuration, report, figures, p99Us, Optional.of(audit));
+    }
+
+    private static <T> FutureTask<T> startTask(String threadName, Callable<T> callable) {
+        var task = new FutureTask<>(callable);
+        var thread = new Thread(task, threadName);
+        thread.setDaemon(true);
+        thread.start();
+        return task;
+    }
+
+    private static <T> T awaitTask(FutureTask<T> task, String failureMessage) throws IOException, InterruptedException {
         try {
-            OptionalLong p99Us = offBookP99Us.get();
-            Duration auditDuration = Duration.ofNanos(System.nanoTime() - auditStartNs);
-            return new LoadResult(startDuration, auditDuration, report, figures, p99Us, Optional.of(audit));
+            return task.get();
         } catch (ExecutionException error) {
-            throw new IOException("the off-book latency cannot be read from the logs: " + error.getCause(), error);
+            throw new IOException(failureMessage + ": " + error.getCause(), error);
         }
     }
 

@@ -57,7 +57,14 @@ final class GatewayLossCommand extends ScenarioCommand {
     LoadRun startCluster(Workload workload) throws IOException, InterruptedException {
         loadOptions.preferProcessPerReplica(workload.exchange());
         return fault.isPartition()
-                ? LoadRun.startClusterWithProxy(workload, loadOptions, GatewayOutage.GATEWAY)
+                ? LoadRun.startClusterWithProxy(
+                        workload,
+                        loadOptions,
+                        topology -> topology.nodes().stream()
+                                .filter(replica -> replica.getGroup() == GatewayOutage.GATEWAY)
+                                .map(replica -> topology.getProcessOf(replica.id()))
+                                .distinct()
+                                .toList())
                 : super.startCluster(workload);
     }
 
