@@ -22,6 +22,7 @@
     <module>ledger</module>
     <module>upgrade</module>
     <module>client</module>
+    <module>trail</module>
     <module>server</module>
     <module>testing/workload</module>
     <module>audit</module>

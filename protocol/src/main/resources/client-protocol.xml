@@ -56,6 +56,15 @@
     <field name="effect" id="13" type="Effect" presence="optional"/>
     <field name="timeInForce" id="14" type="TimeInForce" presence="optional"/>
     <field name="reason" id="15" type="Reason"/>
+    <field name="timeUs" id="16" type="int64" sinceVersion="5" description="Unix time at which the gateway's leader logged the cause"/>
+    <field name="userNumber" id="17" type="int16" sinceVersion="5" description="Who sent the request that this event answers, or the order that it fills: 0 for the member's own token, -1 for nobody, or that of a UserName"/>
+  </sbe:message>
+
+  <!-- Precedes a session's first event of a member's user. Not sent to a client of an earlier schema version. -->
+  <sbe:message name="UserName" id="860" sinceVersion="5">
+    <field name="member" id="1" type="int32"/>
+    <field name="userNumber" id="2" type="int16"/>
+    <data name="name" id="3" type="Text" description="Within the member"/>
   </sbe:message>
 
   <!-- A deposit or withdrawal, sent alone to the member's ledger shard. Sending the same transferId again returns

@@ -265,6 +265,25 @@ paths:
                 properties: { rows: { items: { $ref: '#/components/schemas/SettledPosition' } } }
             text/csv: { schema: { type: string } }
         default: { $ref: '#/components/responses/Error' }
+  /members/{member}/order-history:
+    get:
+      operationId: readOrderHistory
+      summary: The recorded events of one order, rejects included
+      description: Status 503 from a node that has no order trail
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - { name: account, in: query, required: true, schema: { $ref: '#/components/schemas/Name' } }
+        - { name: order_id, in: query, required: true, schema: { type: integer, format: int64 } }
+        - { name: from, in: query, description: The first UTC date. By default six days before `to`, schema: { type: string, format: date } }
+        - { name: to, in: query, description: 'The last of at most 31 UTC dates. By default six days after `from`, or else today', schema: { type: string, format: date } }
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/OrderHistory' } }
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/deposits:
     post:
       operationId: depositFunds
@@ -1459,6 +1478,50 @@ components:
         long_lots: { type: integer, format: int64 }
         short_lots: { type: integer, format: int64 }
         settlement_price: { $ref: '#/components/schemas/Decimal' }
+    OrderHistory:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor, from, to, complete_until_us, gaps]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/TrailRow' } }
+        next_cursor: { type: [string, 'null'] }
+        from: { type: string, format: date }
+        to: { type: string, format: date }
+        complete_until_us: { type: integer, format: int64, description: Later events may not be recorded yet }
+        gaps: { type: array, items: { $ref: '#/components/schemas/TrailGap' } }
+    TrailRow:
+      type: object
+      additionalProperties: false
+      required: [time_us, gateway, member, account, order_id, sequence, user, type, contract, side, effect, time_in_force, quantity, price, amount, trade_id, reason]
+      properties:
+        time_us: { type: integer, format: int64 }
+        gateway: { type: integer }
+        member: { $ref: '#/components/schemas/Name' }
+        account: { $ref: '#/components/schemas/Name' }
+        order_id: { type: integer, format: int64 }
+        sequence: { type: integer, format: int64 }
+        user: { type: [string, 'null'] }
+        type: { type: [string, 'null'] }
+        contract: { type: [string, 'null'] }
+        side: { type: [string, 'null'] }
+        effect: { type: [string, 'null'] }
+        time_in_force: { type: [string, 'null'] }
+        quantity: { type: integer, format: int64 }
+        price: { type: [string, 'null'] }
+        amount: { $ref: '#/components/schemas/Money' }
+        trade_id: { type: [integer, 'null'], format: int64 }
+        reason: { type: [string, 'null'] }
+    TrailGap:
+      description: Events that a gateway no longer retained when the recorder asked for them
+      type: object
+      additionalProperties: false
+      required: [gateway, first_position, event_count, from_time_us, to_time_us]
+      properties:
+        gateway: { type: integer }
+        first_position: { type: integer, format: int64 }
+        event_count: { type: integer, format: int64 }
+        from_time_us: { type: integer, format: int64 }
+        to_time_us: { type: integer, format: int64 }
     StatementPage:
       type: object
       additionalProperties: false

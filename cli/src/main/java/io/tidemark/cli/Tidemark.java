@@ -4,6 +4,7 @@ import io.tidemark.cli.cluster.command.ClusterCommand;
 import io.tidemark.cli.desk.DeskCommand;
 import io.tidemark.cli.io.ErrorReporter;
 import io.tidemark.cli.io.StandardOutput;
+import io.tidemark.cli.trail.RecordCommand;
 import io.tidemark.protocol.Release;
 import java.io.PrintStream;
 import java.nio.charset.Charset;
@@ -36,6 +37,7 @@ public final class Tidemark {
             ReplayCommand.class,
             MembersCommand.class,
             DeskCommand.class,
+            RecordCommand.class,
             MergeCommand.class,
             AuditCommand.class,
             HelpCommand.class);

@@ -13,10 +13,12 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.user.UserNames;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.UserNameDecoder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.math.BigDecimal;
@@ -51,6 +53,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final PendingRequests<Reason> commands = new PendingRequests<>();
     private final PendingRequests<byte[]> adminCalls = new PendingRequests<>();
     private final LiveOrders liveOrders = new LiveOrders();
+    private final UserNames userNames = new UserNames();
     private final CountDownLatch sessionsOpened = new CountDownLatch(1);
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
     private final Thread thread = new Thread(this::runEventLoop, "tidemark-client");
@@ -261,10 +264,15 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
-        OrderEvent event = OrderEvent.decode(message, directory.getDirectory());
+        OrderEvent event = OrderEvent.decode(message, directory.getDirectory(), userNames);
         liveOrders.applyEvent(event);
         progress.deliverEvent(event, listener);
         orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
+    }
+
+    @Override
+    public void onUserName(UserNameDecoder message) {
+        userNames.addName(message);
     }
 
     @Override

@@ -3,12 +3,15 @@ package io.tidemark.client;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.WireEnums;
 import io.tidemark.protocol.admin.FixedPoint;
+import io.tidemark.protocol.user.UserNames;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  *     and the reason {@code EXPIRED}. In a rejection, see {@link #findHighestOrderId}
  * @param reason why a request was rejected or an order cancelled, or which correction of the desk caused a fill. Otherwise {@code NONE}.
  *     A fill with {@code TRADE_BUSTED} reverses the trade whose id it has
+ * @param time when the gateway's leader logged the cause of the event, in microseconds. Null from a cluster of release 0.4.0
+ * @param user who sent the request that the event answers, or the order that it fills. A member's own token has the member's name. Null for
+ *     the desk's orders, and for a cancel that answers no {@code cancelOrder}
  */
 public record OrderEvent(
         EventType type,
@@ -38,7 +44,9 @@ public record OrderEvent(
         @Nullable BigDecimal price,
         BigDecimal amount,
         long tradeId,
-        Reason reason) {
+        Reason reason,
+        @Nullable Instant time,
+        @Nullable String user) {
     public boolean isRejection() {
         return type == EventType.REJECTED || type == EventType.REPLACE_REJECTED || type == EventType.CANCEL_REJECTED;
     }
@@ -48,10 +56,11 @@ public record OrderEvent(
         return reason == Reason.DUPLICATE_ORDER_ID && tradeId > 0 ? OptionalLong.of(tradeId) : OptionalLong.empty();
     }
 
-    static OrderEvent decode(AccountEventDecoder event, Directory directory) {
+    static OrderEvent decode(AccountEventDecoder event, Directory directory, UserNames userNames) {
+        Directory.Account account = Objects.requireNonNull(directory.findAccount(event.account()));
         return new OrderEvent(
                 WireEnums.EVENT_TYPES.decodeValue(event.eventTypeRaw()),
-                Objects.requireNonNull(directory.findAccount(event.account())).name(),
+                account.name(),
                 event.sequence(),
                 event.orderId(),
                 event.contract() < 0
@@ -63,6 +72,10 @@ public record OrderEvent(
                 WireDecimals.decodePrice(event.price()),
                 FixedPoint.convertCents(event.amount()),
                 event.tradeId(),
-                WireEnums.REASONS.decodeValue(event.reasonRaw()));
+                WireEnums.REASONS.decodeValue(event.reasonRaw()),
+                event.timeUs() == AccountEventDecoder.timeUsNullValue()
+                        ? null
+                        : Instant.EPOCH.plus(event.timeUs(), ChronoUnit.MICROS),
+                userNames.findName(account.member().index(), account.member().name(), event.userNumber()));
     }
 }

@@ -74,7 +74,7 @@ public final class FixAcceptor {
     /** {@code connections} maps a connection id to its listener. */
     public FixAcceptor(int gateway, GatewayLookup lookup, LongFunction<ConnectionListener> connections) {
         this.connections = connections;
-        reports = new Reports(gateway, sessions, sender);
+        reports = new Reports(gateway, lookup, sessions, sender);
         var accountNames = new AccountNames(lookup);
         var rejects = new Rejects(sender);
         orderRequests = new OrderRequests(

@@ -27,7 +27,8 @@ final class FixDispatcher {
     void dispatchActions() {
         for (FixAction action = acceptor.pollAction(); action != null; action = acceptor.pollAction()) {
             if (action instanceof FixAction.ApplyRequest request) {
-                requests.dispatchRequest(request.getClientId(), request.getRequestId(), request.getBuffer(), 0);
+                requests.dispatchRequest(
+                        request.getClientId(), request.getRequestId(), request.userId, request.getBuffer(), 0);
             } else if (action instanceof FixAction.CancelOrders cancel) {
                 acceptor.onMassCancelResult(
                         cancel.requestId(),

@@ -36,7 +36,7 @@ final class PathComponents {
 
     PathComponents(int index, CoreComponents core, CloseComponents closes, GatewayListener listener) {
         fixAcceptor = new FixAcceptor(index, new FixLookup(core.settings, core.orders), listener::getFixConnection);
-        events = new EventWriter(core.contracts, core.counters, listener, fixAcceptor);
+        events = new EventWriter(core.clock, core.contracts, core.counters, listener, fixAcceptor);
         lifecycle = new OrderLifecycle(
                 core.accounts,
                 core.contracts,

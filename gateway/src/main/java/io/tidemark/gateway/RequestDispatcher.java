@@ -16,6 +16,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.user.AccountSet;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -82,7 +83,8 @@ final class RequestDispatcher {
         senderAccounts = null;
     }
 
-    void dispatchRequest(long clientId, long requestId, DirectBuffer buffer, int offset) {
+    void dispatchRequest(long clientId, long requestId, int userId, DirectBuffer buffer, int offset) {
+        request.userNumber = UserIds.getNumber(userId);
         int templateId = Messages.getTemplateId(buffer, offset);
         switch (templateId) {
             case NewOrderDecoder.TEMPLATE_ID -> {
@@ -105,7 +107,7 @@ final class RequestDispatcher {
                 AccountState account = resolveAccount(
                         Messages.wrapDecoder(cancel, buffer, offset).account(), clientId, requestId);
                 if (account != null) {
-                    cancellations.cancelOrder(account, cancel.orderId(), requestId);
+                    cancellations.cancelOrder(account, cancel.orderId(), requestId, UserIds.getNumber(userId));
                 }
             }
             case MassCancelDecoder.TEMPLATE_ID -> {
@@ -113,7 +115,7 @@ final class RequestDispatcher {
                     Reason reason = massCancels.cancelOrders(
                             clientId,
                             requestId,
-                            batchUserId,
+                            userId,
                             massCancel.member(),
                             massCancel.account(),
                             massCancel.contract(),
@@ -147,7 +149,7 @@ final class RequestDispatcher {
 
     private void dispatchFromBatch(long requestId, DirectBuffer buffer, int offset) {
         prefetcher.beforeInput();
-        dispatchRequest(batchClientId, requestId, buffer, offset);
+        dispatchRequest(batchClientId, requestId, batchUserId, buffer, offset);
     }
 
     private void submitRequest(long clientId, long requestId, int accountIndex) {

@@ -7,6 +7,7 @@ import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,10 @@ final class InterfaceAdapter implements InvocationHandler {
     private final Object target;
     private final Map<Method, Method> targetMethods = new HashMap<>();
 
-    private InterfaceAdapter(Class<?> type, Object target, Class<?> targetType) {
+    private final BiConsumer<Method, Object[]> observer;
+
+    private InterfaceAdapter(Class<?> type, Object target, Class<?> targetType, BiConsumer<Method, Object[]> observer) {
+        this.observer = observer;
         this.target = target;
         for (Method method : Object.class.getMethods()) {
             targetMethods.put(method, method);
@@ -34,8 +38,15 @@ final class InterfaceAdapter implements InvocationHandler {
 
     /** Returns a {@code type} that calls {@code target} through its public interface {@code targetType}. */
     static <T> T createProxy(Class<T> type, Object target, Class<?> targetType) {
+        return createProxy(type, target, targetType, (method, arguments) -> {});
+    }
+
+    /** {@code observer} sees each call before {@code target} does. */
+    static <T> T createProxy(Class<T> type, Object target, Class<?> targetType, BiConsumer<Method, Object[]> observer) {
         return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, new InterfaceAdapter(type, target, targetType)));
+                type.getClassLoader(),
+                new Class<?>[] {type},
+                new InterfaceAdapter(type, target, targetType, observer)));
     }
 
     /** Returns the object behind a result of {@link #createProxy}. */
@@ -45,6 +56,7 @@ final class InterfaceAdapter implements InvocationHandler {
 
     @Override
     public @Nullable Object invoke(Object proxy, Method method, Object[] arguments) throws Throwable {
+        observer.accept(method, arguments);
         Method targetMethod = targetMethods.get(method);
         if (targetMethod == null) {
             return method.isDefault() ? InvocationHandler.invokeDefault(proxy, method, arguments) : null;

@@ -24,6 +24,9 @@ public final class PreviousReleases {
     @FunctionalInterface
     public interface EventSink {
         void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length);
+
+        /** Receives the time of the entry that the gateway applies next. */
+        default void setWallTimeUs(long wallTimeUs) {}
     }
 
     private final Path exchangeFile;
@@ -82,7 +85,14 @@ public final class PreviousReleases {
                 InterfaceAdapter.createProxy(release.loadClass("replication.Outbox"), outbox, Outbox.class),
                 InterfaceAdapter.createProxy(release.loadClass(className + "Listener"), events, EventSink.class));
         return InterfaceAdapter.createProxy(
-                StateMachine.class, stateMachine, release.loadClass("replication.StateMachine"));
+                StateMachine.class,
+                stateMachine,
+                release.loadClass("replication.StateMachine"),
+                (method, arguments) -> {
+                    if (method.getName().equals("beginEntry")) {
+                        events.setWallTimeUs((Long) arguments[1]);
+                    }
+                });
     }
 
     private synchronized Object loadExchange(FrozenRelease release) {

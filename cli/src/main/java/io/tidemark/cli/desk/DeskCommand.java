@@ -4,6 +4,7 @@ import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
 import io.tidemark.cli.desk.user.MemberTokenCommand;
 import io.tidemark.cli.desk.user.UserCommands;
+import io.tidemark.cli.trail.OrderHistoryCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the risk desk's commands. */
@@ -49,6 +50,7 @@ import picocli.CommandLine.Command;
             SettlementCommands.Settle.class,
             SettlementCommands.ReleaseGains.class,
             SettlementCommands.PrintStatements.class,
+            OrderHistoryCommand.class,
             ArchiveCommand.ListFills.class,
             ArchiveCommand.ListTransfers.class,
             ArchiveCommand.ListAccountProfits.class,

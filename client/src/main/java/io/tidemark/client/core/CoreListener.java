@@ -4,6 +4,7 @@ import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.UserNameDecoder;
 
 /**
  * Receives what arrives during {@link ClientCore#poll}. A decoder is valid only during the call. A method may queue
@@ -15,6 +16,9 @@ public interface CoreListener {
 
     /** Each account's events arrive once and in sequence, across failovers. */
     void onEvent(int gateway, long requestId, AccountEventDecoder event);
+
+    /** Precedes the first event of that user. {@link io.tidemark.protocol.user.UserNames} stores it. */
+    default void onUserName(UserNameDecoder message) {}
 
     /** Answers a mark, a mass cancel, or an order request for an account that the client may not use. May repeat after a failover. */
     void onRequestResult(int group, long requestId, Reason reason);
@@ -42,6 +46,9 @@ public interface CoreListener {
 
     /** A node has sent its directory, which may lack the accounts. */
     default void onDirectory(Directory directory) {}
+
+    /** The leader of {@code gateway} has reported that it has no undelivered event. Only a user of the exchange learns that. */
+    default void onCaughtUp(int gateway) {}
 
     /** Every event of {@code gateway} before {@code position} is delivered. Also called when a session opens. */
     default void onEventPosition(int gateway, long position) {}

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.ResumeGapDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.protocol.wire.UserNameDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.Selector;
@@ -147,6 +148,13 @@ final class GroupSession implements LeaderTracker.Listener {
     }
 
     @Override
+    public void onLeaderPosition(long leaderEventPosition) {
+        if (isGateway && isOpen() && leaderEventPosition == eventPosition) {
+            listener.onCaughtUp(group);
+        }
+    }
+
+    @Override
     public void onDirectory(Directory directory, boolean isFromLeader) throws IOException {
         listener.onDirectory(directory);
         while (isFromLeader && !heldFrames.isEmpty()) {
@@ -184,6 +192,8 @@ final class GroupSession implements LeaderTracker.Listener {
             case RequestResultDecoder.TEMPLATE_ID ->
                 onRequestResult(Messages.wrapDecoder(requestResult, buffer, offset));
             case OrderWindowDecoder.TEMPLATE_ID -> onOrderWindow(Messages.wrapDecoder(orderWindow, buffer, offset));
+            case UserNameDecoder.TEMPLATE_ID ->
+                listener.onUserName(Messages.wrapDecoder(new UserNameDecoder(), buffer, offset));
             case SessionOpenedDecoder.TEMPLATE_ID ->
                 onSessionOpened(Messages.wrapDecoder(new SessionOpenedDecoder(), buffer, offset));
             case TransferResultDecoder.TEMPLATE_ID ->

@@ -29,6 +29,8 @@ final class LeaderTracker {
         /** The connection to the previous leader is closed, so nothing more arrives from it. */
         void onLeaderLost();
 
+        default void onLeaderPosition(long leaderEventPosition) {}
+
         void onDirectory(Directory directory, boolean isFromLeader) throws IOException;
 
         void onLeaderMessage(UnsafeBuffer buffer, int offset, int length) throws IOException;
@@ -275,6 +277,7 @@ final class LeaderTracker {
             selectLeader();
             if (this == leader) {
                 leaderSilenceNs = 0;
+                listener.onLeaderPosition(status.eventPosition());
             }
         }
 

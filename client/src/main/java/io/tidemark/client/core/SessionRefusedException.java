@@ -35,7 +35,7 @@ public final class SessionRefusedException extends IOException {
      * A failed authentication at one replica is not permanent, since its credentials file may lack a new token. Nor is a code of a
      * later release.
      */
-    boolean isPermanent() {
+    public boolean isPermanent() {
         return switch (errorCode) {
             case IDLE_TIMEOUT, LIMIT_EXCEEDED, SESSION_REPLACED, AUTHENTICATION_FAILED, NULL_VAL -> false;
             default -> true;

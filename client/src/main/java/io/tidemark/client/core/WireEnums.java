@@ -6,6 +6,7 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,8 @@ public final class WireEnums<E extends Enum<E>> {
     public static final WireEnums<EventType> EVENT_TYPES = new WireEnums<>(EventType.NULL_VAL, EventType::value);
     public static final WireEnums<Side> SIDES = new WireEnums<>(Side.NULL_VAL, Side::value);
     public static final WireEnums<Effect> EFFECTS = new WireEnums<>(Effect.NULL_VAL, Effect::value);
+    public static final WireEnums<TimeInForce> TIMES_IN_FORCE =
+            new WireEnums<>(TimeInForce.NULL_VAL, TimeInForce::value);
     public static final WireEnums<Reason> REASONS = new WireEnums<>(Reason.NULL_VAL, Reason::value);
     static final WireEnums<ErrorCode> ERROR_CODES = new WireEnums<>(ErrorCode.NULL_VAL, ErrorCode::value);
     static final WireEnums<AdminStatus> ADMIN_STATUSES = new WireEnums<>(AdminStatus.NULL_VAL, AdminStatus::value);

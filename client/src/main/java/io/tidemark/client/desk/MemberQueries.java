@@ -129,6 +129,13 @@ public sealed class MemberQueries permits RiskDesk {
         return new PartialPage<>(page.rows(), nextCursor, page.unreachableGroups());
     }
 
+    /** Returns the gateway of {@code account}, which must be one of the user's accounts of {@code member}. */
+    public int getAccountGateway(String member, String account) throws IOException {
+        return calls.callAuthority(new LedgerRequest.LocateMember(member, account))
+                .gateways()
+                .get(0);
+    }
+
     private int findShardGroup(String member) throws IOException {
         return calls.getLayout()
                 .getShardGroup(calls.callAuthority(new LedgerRequest.LocateMember(member, null))

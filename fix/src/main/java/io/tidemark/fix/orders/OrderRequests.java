@@ -311,6 +311,7 @@ public final class OrderRequests {
     private void submitRequest(FixSession session, long requestId) {
         request.clientId = session.clientId;
         request.requestId = requestId;
+        request.userId = session.userId;
         actions.add(request);
     }
 

@@ -8,6 +8,8 @@ import com.paritytrading.philadelphia.fix44.FIX44Enumerations.MassCancelResponse
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdRejReasonValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdStatusValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.OrdTypeValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.PartyIDSourceValues;
+import com.paritytrading.philadelphia.fix44.FIX44Enumerations.PartyRoleValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.PositionEffectValues;
 import com.paritytrading.philadelphia.fix44.FIX44Enumerations.TimeInForceValues;
 import com.paritytrading.philadelphia.fix44.FIX44MsgTypes;
@@ -18,9 +20,11 @@ import io.tidemark.fix.session.SessionTable;
 import io.tidemark.fix.state.ClOrdId;
 import io.tidemark.fix.state.FixOrder;
 import io.tidemark.fix.state.FixSession;
+import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.fix.store.FieldWriter;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -41,13 +45,15 @@ public final class Reports {
     private static final String STATUS_EXEC_ID = "0";
 
     private final int gateway;
+    private final GatewayLookup lookup;
     private final SessionTable sessions;
     private final FixSender sender;
     private final StringBuilder idText = new StringBuilder();
     private final Map<Reason, String> reasonCodes = new EnumMap<>(Reason.class);
     private long localIdCount;
 
-    public Reports(int gateway, SessionTable sessions, FixSender sender) {
+    public Reports(int gateway, GatewayLookup lookup, SessionTable sessions, FixSender sender) {
+        this.lookup = lookup;
         this.sessions = sessions;
         this.gateway = gateway;
         this.sender = sender;
@@ -80,6 +86,9 @@ public final class Reports {
             addRejectReason(report, event.reason(), null);
         } else if (event.reason() != Reason.NONE) {
             report.addText(FIX44Tags.Text, getCode(event.reason()));
+        }
+        if (event.userNumber() > 0) {
+            addTrader(report, UserIds.createId(session.member, event.userNumber()));
         }
         if (session.isDropCopy) {
             markCopy(report);
@@ -193,6 +202,16 @@ public final class Reports {
             if (other.isDropCopy) {
                 sender.send(other, FIX44MsgTypes.ExecutionReport, report);
             }
+        }
+    }
+
+    private void addTrader(FieldWriter report, int userId) {
+        String name = lookup.getUsers().findName(userId);
+        if (name != null) {
+            report.addInteger(FIX44Tags.NoPartyIDs, 1)
+                    .addText(FIX44Tags.PartyID, name)
+                    .addChar(FIX44Tags.PartyIDSource, PartyIDSourceValues.Proprietary)
+                    .addInteger(FIX44Tags.PartyRole, PartyRoleValues.ExecutingTrader);
         }
     }
 

@@ -14,6 +14,7 @@ public sealed interface FixAction {
                 new HeapBuffer(new byte[Messages.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH]);
         public long clientId;
         public long requestId;
+        public int userId;
 
         public long getClientId() {
             return clientId;

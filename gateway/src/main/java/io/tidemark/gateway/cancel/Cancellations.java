@@ -38,21 +38,23 @@ public final class Cancellations {
         this.events = events;
     }
 
-    public void cancelOrder(AccountState account, long orderId, long requestId) {
+    public void cancelOrder(AccountState account, long orderId, long requestId, short userNumber) {
         boolean isCancellable = DeskOrderIds.isCancellable(orderId, Reason.CANCEL_REQUESTED);
         if (isCancellable) {
             parkedRequests.rejectOrder(account, orderId, Reason.CANCEL_REQUESTED);
         }
         Order order = orders.findOrder(account.index, orderId);
         if (order == null) {
-            events.emitCancelRejected(account, orderId, null, requestId, Reason.UNKNOWN_ORDER);
+            events.emitCancelRejected(account, orderId, null, requestId, userNumber, Reason.UNKNOWN_ORDER);
         } else if (isCancellable && !order.isBeingCancelled()) {
             order.cancelRequestId = requestId;
+            order.cancelUserNumber = userNumber;
             lifecycle.requestRemoval(order, Reason.CANCEL_REQUESTED);
         } else if (pendingRequests.hasLateCapacity(order)) {
-            pendingRequests.appendRequest(order, UnconfirmedRequest.Kind.LATE_CANCEL, requestId, 0, Messages.NO_PRICE);
+            pendingRequests.appendRequest(
+                    order, UnconfirmedRequest.Kind.LATE_CANCEL, requestId, userNumber, 0, Messages.NO_PRICE);
         } else {
-            events.emitCancelRejected(account, orderId, order, requestId, Reason.CANCEL_REQUESTED);
+            events.emitCancelRejected(account, orderId, order, requestId, userNumber, Reason.CANCEL_REQUESTED);
         }
     }
 

@@ -5,11 +5,13 @@ import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.GatewayCounters;
+import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.DeskOrderIds;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -26,13 +28,19 @@ public final class EventWriter {
 
     private final HeapBuffer buffer = new HeapBuffer(new byte[EVENT_LENGTH]);
     private final AccountEventEncoder event = Messages.wrapEncoder(new AccountEventEncoder(), buffer, 0);
+    private final LogClock clock;
     private final Contracts contracts;
     private final GatewayCounters counters;
     private final GatewayListener listener;
     private final FixAcceptor fixAcceptor;
 
     public EventWriter(
-            Contracts contracts, GatewayCounters counters, GatewayListener listener, FixAcceptor fixAcceptor) {
+            LogClock clock,
+            Contracts contracts,
+            GatewayCounters counters,
+            GatewayListener listener,
+            FixAcceptor fixAcceptor) {
+        this.clock = clock;
         this.contracts = contracts;
         this.counters = counters;
         this.listener = listener;
@@ -41,11 +49,11 @@ public final class EventWriter {
 
     void emitAccepted(AccountState account, Order order, long requestId, long frozenCents) {
         counters.acceptedCount++;
-        emitVersion(account, order, EventType.ACCEPTED, requestId, frozenCents);
+        emitVersion(account, order, EventType.ACCEPTED, requestId, order.userNumber, frozenCents);
     }
 
-    void emitReplaced(AccountState account, Order order, long requestId) {
-        emitVersion(account, order, EventType.REPLACED, requestId, order.frozen);
+    void emitReplaced(AccountState account, Order order, UnconfirmedRequest version) {
+        emitVersion(account, order, EventType.REPLACED, version.requestId, version.userNumber, order.frozen);
     }
 
     void emitFilled(AccountState account, Order order, OrderFilledDecoder fill) {
@@ -57,7 +65,7 @@ public final class EventWriter {
                 Math.addExact(fill.frozenAmount(), fill.topUpAmount()),
                 Messages.NO_PRICE);
         event.tradeId(fill.tradeId());
-        emitEvent(account, EventType.FILLED, 0, DeskOrderIds.getKind(order.orderId));
+        emitEvent(account, EventType.FILLED, 0, order.userNumber, DeskOrderIds.getKind(order.orderId));
     }
 
     /** Reports the close of a position at an expiry as a fill of no order, which a client of any release applies to its positions. */
@@ -68,13 +76,18 @@ public final class EventWriter {
                 .effect(Effect.CLOSE)
                 .timeInForce(TimeInForce.DAY);
         putValues(lots, finalPrice, 0, Messages.NO_PRICE);
-        emitEvent(account, EventType.FILLED, 0, Reason.EXPIRED);
+        emitEvent(account, EventType.FILLED, 0, UserIds.NO_NUMBER, Reason.EXPIRED);
     }
 
     void emitCancelled(AccountState account, Order order, long requestId, Reason reason, long releasedCents) {
         putOrder(order.orderId, order);
         putValues(order.getOpenQuantity(), order.getLimitPrice(), releasedCents, Messages.NO_PRICE);
-        emitEvent(account, EventType.CANCELLED, requestId, reason);
+        emitEvent(
+                account,
+                EventType.CANCELLED,
+                requestId,
+                requestId == 0 ? UserIds.NO_NUMBER : order.cancelUserNumber,
+                reason);
     }
 
     public void emitRejected(AccountState account, Request request, Reason reason) {
@@ -86,27 +99,32 @@ public final class EventWriter {
                 .timeInForce(request.isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY);
         putValues(request.quantity, request.price, 0, request.freezePrice);
         event.tradeId(reason == Reason.DUPLICATE_ORDER_ID ? account.getHighestOrderId() : 0);
-        emitEvent(account, EventType.REJECTED, request.requestId, reason);
+        emitEvent(account, EventType.REJECTED, request.requestId, request.userNumber, reason);
     }
 
     void emitRejected(AccountState account, Order undecidedOrder, Reason reason) {
         counters.countReject(reason);
         putOrder(undecidedOrder.orderId, undecidedOrder);
         putValues(undecidedOrder.quantity, undecidedOrder.getLimitPrice(), 0, undecidedOrder.freezePrice);
-        emitEvent(account, EventType.REJECTED, undecidedOrder.requestId, reason);
+        emitEvent(account, EventType.REJECTED, undecidedOrder.requestId, undecidedOrder.userNumber, reason);
     }
 
     public void emitReplaceRejected(AccountState account, Request request, @Nullable Order order, Reason reason) {
         putOrder(request.orderId, order);
         putValues(request.quantity, request.price, 0, request.freezePrice);
-        emitEvent(account, EventType.REPLACE_REJECTED, request.requestId, reason);
+        emitEvent(account, EventType.REPLACE_REJECTED, request.requestId, request.userNumber, reason);
     }
 
     public void emitCancelRejected(
-            AccountState account, long orderId, @Nullable Order order, long requestId, Reason reason) {
+            AccountState account,
+            long orderId,
+            @Nullable Order order,
+            long requestId,
+            short userNumber,
+            Reason reason) {
         putOrder(orderId, order);
         putValues(0, Messages.NO_PRICE, 0, Messages.NO_PRICE);
-        emitEvent(account, EventType.CANCEL_REJECTED, requestId, reason);
+        emitEvent(account, EventType.CANCEL_REJECTED, requestId, userNumber, reason);
     }
 
     void emitPendingRejected(AccountState account, Order order, UnconfirmedRequest pending, Reason reason) {
@@ -115,13 +133,18 @@ public final class EventWriter {
         boolean isTooLate = reason == Reason.UNKNOWN_ORDER || reason == Reason.INVALID_QUANTITY;
         putValues(pending.quantity, pending.price, 0, isTooLate ? Messages.NO_PRICE : pending.freezePrice);
         emitEvent(
-                account, isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED, pending.requestId, reason);
+                account,
+                isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED,
+                pending.requestId,
+                pending.userNumber,
+                reason);
     }
 
-    private void emitVersion(AccountState account, Order order, EventType type, long requestId, long frozenCents) {
+    private void emitVersion(
+            AccountState account, Order order, EventType type, long requestId, short userNumber, long frozenCents) {
         putOrder(order.orderId, order);
         putValues(order.quantity, order.getLimitPrice(), frozenCents, order.freezePrice);
-        emitEvent(account, type, requestId, Reason.NONE);
+        emitEvent(account, type, requestId, userNumber, Reason.NONE);
     }
 
     private void putOrder(long orderId, @Nullable Order order) {
@@ -143,12 +166,14 @@ public final class EventWriter {
         event.tradeId(0).quantity(quantity).price(price).amount(amount).freezePrice(freezePrice);
     }
 
-    private void emitEvent(AccountState account, EventType type, long requestId, Reason reason) {
+    private void emitEvent(AccountState account, EventType type, long requestId, short userNumber, Reason reason) {
         event.sequence(++account.lastSequence)
                 .requestId(requestId)
                 .account(account.index)
                 .eventType(type)
-                .reason(reason);
+                .reason(reason)
+                .timeUs(clock.getWallTimeUs())
+                .userNumber(userNumber);
         listener.onAccountEvent(counters.eventCount++, account.member.index, buffer, 0, EVENT_LENGTH);
         fixAcceptor.onAccountEvent(account.member.index, buffer, 0);
     }

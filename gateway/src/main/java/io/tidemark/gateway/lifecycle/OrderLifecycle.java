@@ -18,6 +18,7 @@ import io.tidemark.gateway.state.Positions;
 import io.tidemark.gateway.state.UnconfirmedRequest;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.wire.LotsReservedDecoder;
 import io.tidemark.protocol.wire.OrderAdmittedDecoder;
 import io.tidemark.protocol.wire.OrderAmendedDecoder;
@@ -100,6 +101,8 @@ public final class OrderLifecycle {
         order.quantity = (int) request.quantity;
         order.clearFills();
         order.cancelRequestId = 0;
+        order.userNumber = request.userNumber;
+        order.cancelUserNumber = UserIds.NO_NUMBER;
         order.setCancelReason(refusal);
         exemptCloses.onVersionAdded(order, account);
         order.gatewayQuantity = isDecided ? order.quantity : 0;
@@ -127,7 +130,12 @@ public final class OrderLifecycle {
     /** Adds an unconfirmed version with its acquired {@code requirement}. */
     public void amendOrder(Request request, AccountState account, Order order, Requirement requirement) {
         UnconfirmedRequest version = pendingRequests.appendRequest(
-                order, UnconfirmedRequest.Kind.AMENDMENT, request.requestId, (int) request.quantity, request.price);
+                order,
+                UnconfirmedRequest.Kind.AMENDMENT,
+                request.requestId,
+                request.userNumber,
+                (int) request.quantity,
+                request.price);
         version.isConditional = requirement.isConditional;
         version.freezePrice = request.freezePrice;
         version.lotMargin = requirement.lotMargin;
@@ -158,6 +166,7 @@ public final class OrderLifecycle {
                 order,
                 isLate ? UnconfirmedRequest.Kind.LATE_REPLACE : UnconfirmedRequest.Kind.REFUSED_REPLACE,
                 request.requestId,
+                request.userNumber,
                 (int) request.quantity,
                 request.price);
         if (!isLate) {
@@ -219,7 +228,7 @@ public final class OrderLifecycle {
                 convertToOpening(order, account);
             }
             releaseExcess(order, account);
-            events.emitReplaced(account, order, version.requestId);
+            events.emitReplaced(account, order, version);
         } else {
             releaseExcess(order, account);
             events.emitPendingRejected(account, order, version, report.reason());
@@ -332,7 +341,8 @@ public final class OrderLifecycle {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);
         }
         if (order.cancelRequestId != 0) {
-            events.emitCancelRejected(account, order.orderId, order, order.cancelRequestId, Reason.UNKNOWN_ORDER);
+            events.emitCancelRejected(
+                    account, order.orderId, order, order.cancelRequestId, order.cancelUserNumber, Reason.UNKNOWN_ORDER);
         }
         while (order.firstPending != null) {
             events.emitPendingRejected(account, order, pendingRequests.removeFirst(order), Reason.UNKNOWN_ORDER);

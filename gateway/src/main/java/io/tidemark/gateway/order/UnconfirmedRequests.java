@@ -48,13 +48,14 @@ public final class UnconfirmedRequests {
 
     /** Appends a request that freezes nothing. */
     public UnconfirmedRequest appendRequest(
-            Order order, UnconfirmedRequest.Kind kind, long requestId, int quantity, long price) {
+            Order order, UnconfirmedRequest.Kind kind, long requestId, short userNumber, int quantity, long price) {
         UnconfirmedRequest pending = firstFree != null ? firstFree : new UnconfirmedRequest();
         firstFree = pending.next;
         count++;
         lateCount += isLate(kind) ? 1 : 0;
         pending.kind = kind;
         pending.requestId = requestId;
+        pending.userNumber = userNumber;
         pending.quantity = quantity;
         pending.price = price;
         pending.freezePrice = Messages.NO_PRICE;
@@ -102,6 +103,7 @@ public final class UnconfirmedRequests {
                 output.writeLong(order.key);
                 output.writeUTF(pending.kind.name());
                 output.writeLong(pending.requestId);
+                output.writeShort(pending.userNumber);
                 output.writeInt(pending.quantity);
                 output.writeLong(pending.price);
                 output.writeLong(pending.freezePrice);
@@ -119,7 +121,7 @@ public final class UnconfirmedRequests {
             Order order = orders.getByKey(input.readLong());
             UnconfirmedRequest.Kind kind = UnconfirmedRequest.Kind.valueOf(input.readUTF());
             UnconfirmedRequest pending =
-                    appendRequest(order, kind, input.readLong(), input.readInt(), input.readLong());
+                    appendRequest(order, kind, input.readLong(), input.readShort(), input.readInt(), input.readLong());
             pending.freezePrice = input.readLong();
             pending.lotMargin = input.readLong();
             pending.gatewayQuantity = input.readInt();

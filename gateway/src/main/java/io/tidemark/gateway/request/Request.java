@@ -2,6 +2,7 @@ package io.tidemark.gateway.request;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.DeskOrderIds;
+import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.wire.DeskOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.NewOrderDecoder;
@@ -19,6 +20,7 @@ public final class Request {
     public boolean isReplace;
     public long clientId;
     public long requestId;
+    public short userNumber;
     public long orderId;
     public long quantity;
     public long price;
@@ -53,6 +55,7 @@ public final class Request {
         reset(message.orderId(), message.quantity(), message.price());
         clientId = 0;
         requestId = 0;
+        userNumber = UserIds.NO_NUMBER;
         isReplace = false;
         contract = message.contract();
         isBuy = message.side() == Side.BUY;
@@ -94,6 +97,7 @@ public final class Request {
             output.writeBoolean(isImmediateOrCancel);
             output.writeBoolean(isOpening);
         }
+        output.writeShort(userNumber);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -113,6 +117,7 @@ public final class Request {
             isImmediateOrCancel = input.readBoolean();
             isOpening = input.readBoolean();
         }
+        userNumber = input.readShort();
     }
 
     private void reset(long orderId, long quantity, long price) {

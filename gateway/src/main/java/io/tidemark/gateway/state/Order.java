@@ -82,6 +82,11 @@ public final class Order implements GatewayLookup.OrderState {
     /** The client's cancel that the {@code cancelled} event will answer, or 0. */
     public long cancelRequestId;
 
+    /** Who sent the order, and who the cancel with {@link #cancelRequestId}. */
+    public short userNumber;
+
+    public short cancelUserNumber;
+
     /** The requests that wait for the engine, oldest first. */
     public @Nullable UnconfirmedRequest firstPending;
 
@@ -250,6 +255,8 @@ public final class Order implements GatewayLookup.OrderState {
             output.writeLong(averagePriceFloor);
             output.writeInt(averagePriceRemainder);
         }
+        output.writeShort(userNumber);
+        output.writeShort(cancelUserNumber);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -285,5 +292,7 @@ public final class Order implements GatewayLookup.OrderState {
             averagePriceFloor = input.readLong();
             averagePriceRemainder = input.readInt();
         }
+        userNumber = input.readShort();
+        cancelUserNumber = input.readShort();
     }
 }

@@ -19,6 +19,7 @@ public final class UnconfirmedRequest {
 
     public Kind kind = Kind.AMENDMENT;
     public long requestId;
+    public short userNumber;
     public long price;
     public long freezePrice;
     public long lotMargin;

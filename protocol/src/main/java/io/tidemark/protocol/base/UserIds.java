@@ -10,6 +10,9 @@ public final class UserIds {
 
     public static final int MAX_NUMBER = Short.MAX_VALUE;
 
+    /** Stands in an event for the number of a user if no member's user has caused it. */
+    public static final short NO_NUMBER = -1;
+
     private UserIds() {}
 
     public static int createId(int member, int number) {
@@ -21,7 +24,7 @@ public final class UserIds {
         return userId < 0 ? userId : userId & NO_MEMBER;
     }
 
-    public static int getNumber(int userId) {
-        return userId >> Short.SIZE;
+    public static short getNumber(int userId) {
+        return (short) (userId >> Short.SIZE);
     }
 }

@@ -14,6 +14,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,12 +36,17 @@ public final class UserStore {
     /** The nodes' revocation files keep the older ones. */
     static final int MAX_REVOKED_HASH_COUNT = 10_000;
 
+    private static final int MAX_REMOVED_NAME_COUNT = 10_000;
+
     private final Int2ObjectHashMap<User> usersById = new Int2ObjectHashMap<>();
     private final Map<String, User> usersByTokenHash = new HashMap<>();
     private final Map<Integer, Integer> lastNumbersByMember = new TreeMap<>();
 
     /** Oldest first. */
     private final Set<String> revokedHashes = new LinkedHashSet<>();
+
+    /** By id, oldest first. A user's events can be delivered after its removal. */
+    private final Map<Integer, String> removedNames = new LinkedHashMap<>();
 
     private int fileRevision = NOT_IMPORTED;
 
@@ -56,7 +62,7 @@ public final class UserStore {
             case UserUpdateDecoder.TEMPLATE_ID -> {
                 User user = UserMessages.decodeUpdate(buffer, offset);
                 if (user.role() != AccessRole.MEMBER && !usersById.containsKey(user.id())) {
-                    lastNumbersByMember.put(user.getMemberIndex(), UserIds.getNumber(user.id()));
+                    lastNumbersByMember.put(user.getMemberIndex(), (int) UserIds.getNumber(user.id()));
                 }
                 yield putUser(user);
             }
@@ -64,6 +70,10 @@ public final class UserStore {
                 User user = usersById.remove(Messages.wrapDecoder(new UserRemovalDecoder(), buffer, offset)
                         .userId());
                 revokeHash(Objects.requireNonNull(user).tokenHash());
+                removedNames.put(user.id(), user.name());
+                if (removedNames.size() > MAX_REMOVED_NAME_COUNT) {
+                    removedNames.remove(removedNames.keySet().iterator().next());
+                }
                 yield user;
             }
             case MemberTokenDecoder.TEMPLATE_ID -> {
@@ -90,6 +100,12 @@ public final class UserStore {
     /** Does not allocate. */
     public @Nullable User findById(int userId) {
         return usersById.get(userId);
+    }
+
+    /** Returns the name of a user, also of one of the last {@link #MAX_REMOVED_NAME_COUNT} that were removed. */
+    public @Nullable String findName(int userId) {
+        User user = findById(userId);
+        return user == null ? removedNames.get(userId) : user.name();
     }
 
     /** The time that this lookup takes depends on the hash only, so it reveals nothing about a token. */
@@ -181,6 +197,10 @@ public final class UserStore {
             output.writeInt(entry.getValue());
         });
         output.writeInt(fileRevision);
+        Snapshots.writeEach(output, removedNames.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeUTF(entry.getValue());
+        });
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -188,6 +208,8 @@ public final class UserStore {
         Snapshots.readEach(input, () -> revokeHash(input.readUTF()));
         Snapshots.readEach(input, () -> lastNumbersByMember.put(input.readInt(), input.readInt()));
         fileRevision = input.readInt();
+        Snapshots.readEach(
+                input, () -> removedNames.put(input.readInt(), input.readUTF().intern()));
         changeCount++;
     }
 

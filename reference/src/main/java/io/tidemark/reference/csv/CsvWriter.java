@@ -55,7 +55,11 @@ public final class CsvWriter implements Closeable {
     }
 
     public CsvWriter addDecimal(long value, int scale) {
-        Decimals.append(startField(), value, scale, 0);
+        return addDecimal(value, scale, /* minDecimalCount= */ 0);
+    }
+
+    public CsvWriter addDecimal(long value, int scale, int minDecimalCount) {
+        Decimals.append(startField(), value, scale, minDecimalCount);
         return this;
     }
 

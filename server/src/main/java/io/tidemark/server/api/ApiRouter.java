@@ -47,6 +47,7 @@ public final class ApiRouter {
         var api = new ApiRouter(router, context, replicaAddress);
         QueryRoutes.addRoutes(api);
         ArchiveRoutes.addRoutes(api);
+        TrailRoutes.addRoutes(api, context.sessions.getTopology());
         ChangeRoutes.addRoutes(api);
         ListingRoutes.addRoutes(api);
         MarkRoutes.addRoutes(api);

@@ -102,7 +102,7 @@ public final class MemoryBudget {
                 + roles.stream()
                         .mapToLong(role -> REPLICA_BYTES + estimateStateBytes(exchange, role))
                         .sum()
-                + gatewayCount * eventCount * (EventRing.EVENT_LENGTH + Integer.BYTES);
+                + gatewayCount * eventCount * EventRing.SLOT_LENGTH;
         long engineOrderCount = Collections.frequency(roles, Role.ENGINE) * getFullCapacity(Role.ENGINE);
         long orderBytes = gatewayCount * GATEWAY_ORDER_BYTES * GATEWAY_CAPACITY + engineOrderCount * ENGINE_ORDER_BYTES;
         long requiredBytes = openingBytes + (long) (MIN_CAPACITY_FACTOR * (orderBytes / ORDER_SHARE));

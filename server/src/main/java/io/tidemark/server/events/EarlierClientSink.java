@@ -16,18 +16,13 @@ import org.agrona.concurrent.UnsafeBuffer;
  * a reason, and their cancels and rejects as {@code cancel_requested}.
  */
 public final class EarlierClientSink implements FrameSink {
-    private static final int FIRST_VERSION_WITH_CORRECTIONS = 5;
+    public static final int MAX_SCHEMA_VERSION = 4;
 
     private final FrameSink sink;
     private final AccountEventDecoder decoder = new AccountEventDecoder();
 
-    private EarlierClientSink(FrameSink sink) {
+    public EarlierClientSink(FrameSink sink) {
         this.sink = sink;
-    }
-
-    /** Returns {@code sink} itself for a current client. */
-    public static FrameSink adaptSink(FrameSink sink, int schemaVersion) {
-        return schemaVersion < FIRST_VERSION_WITH_CORRECTIONS ? new EarlierClientSink(sink) : sink;
     }
 
     @Override

@@ -30,6 +30,13 @@ final class EventBatchWriter {
         length += EventRing.EVENT_LENGTH;
     }
 
+    /** Returns the event's offset in {@link #getBuffer}. */
+    int addEvent(EventRing ring, long position) {
+        ring.copyEvent(position, buffer, length);
+        length += EventRing.EVENT_LENGTH;
+        return length - EventRing.EVENT_LENGTH;
+    }
+
     /** Ends the frame and returns its length. It stays at offset 0 of {@link #getBuffer} until the next call. */
     int finishFrame(long nextPosition) {
         header.nextPosition(nextPosition);

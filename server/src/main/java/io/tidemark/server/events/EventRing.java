@@ -9,39 +9,57 @@ import io.tidemark.protocol.user.AccountScope;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.MutableDirectBuffer;
 
 /**
  * The most recent encoded {@code AccountEvent}s, addressed by event position. The writer overwrites the oldest and never
  * waits for a reader. Every replica fills its ring, so a client resumes from memory after a failover.
+ * A slot omits the message header, which is the same for all events.
  */
 public final class EventRing {
     public static final int EVENT_LENGTH = Messages.HEADER_LENGTH + AccountEventDecoder.BLOCK_LENGTH;
+
+    private static final int BODY_LENGTH = AccountEventDecoder.BLOCK_LENGTH;
+
+    /** The memory for an event and its member. */
+    public static final int SLOT_LENGTH = BODY_LENGTH + Short.BYTES;
+
+    private static final long EVENT_HEADER = Messages.encodeHeader(new AccountEventDecoder());
 
     private static final int PREFETCH_EVENT_COUNT = 64;
 
     private final int capacity;
     private final HeapBuffer events;
     private final HeapBuffer members;
+
+    /** Of the one other message that takes a position. Its member is stored as the bitwise complement. */
+    private long otherHeader;
+
     private long startPosition;
     private long endPosition;
 
     /** Rounds {@code capacity} up to a power of two. */
     public EventRing(int capacity) {
         this.capacity = BitUtil.findNextPositivePowerOfTwo(capacity);
-        members = new HeapBuffer(new byte[this.capacity * Integer.BYTES]);
-        events = new HeapBuffer(new byte[this.capacity * EVENT_LENGTH]);
+        members = new HeapBuffer(new byte[this.capacity * Short.BYTES]);
+        events = new HeapBuffer(new byte[this.capacity * BODY_LENGTH]);
     }
 
     public void appendEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
         Invariant.check(length == EVENT_LENGTH, "an account event has a fixed length", length);
         continueAt(position);
         if ((position & (PREFETCH_EVENT_COUNT - 1)) == 0) {
-            events.prefetchRange(getOffset(position), (PREFETCH_EVENT_COUNT + 1) * EVENT_LENGTH);
-            members.prefetchRange(getSlot(position) * Integer.BYTES, 2 * PREFETCH_EVENT_COUNT * Integer.BYTES);
+            events.prefetchRange(getOffset(position), (PREFETCH_EVENT_COUNT + 1) * BODY_LENGTH);
+            members.prefetchRange(getSlot(position) * Short.BYTES, 2 * PREFETCH_EVENT_COUNT * Short.BYTES);
         }
-        members.putInt(getSlot(position) * Integer.BYTES, member, LITTLE_ENDIAN);
-        events.putBytes(getOffset(position), buffer, offset, length);
+        long header = buffer.getLong(offset, LITTLE_ENDIAN);
+        if (header != EVENT_HEADER) {
+            Invariant.check(otherHeader == 0 || otherHeader == header, "the ring has two types of message", header);
+            otherHeader = header;
+        }
+        members.putShort(
+                getSlot(position) * Short.BYTES, (short) (header == EVENT_HEADER ? member : ~member), LITTLE_ENDIAN);
+        events.putBytes(getOffset(position), buffer, offset + Messages.HEADER_LENGTH, BODY_LENGTH);
         endPosition++;
     }
 
@@ -59,6 +77,16 @@ public final class EventRing {
         return scope.includesMember(member) && scope.includesAccount(buffer.getInt(accountOffset, LITTLE_ENDIAN));
     }
 
+    boolean isInScope(AccountScope scope, long position) {
+        return isInScope(scope, getMember(position), events, getOffset(position) - Messages.HEADER_LENGTH);
+    }
+
+    /** Copies the event at {@code position}, with its header. */
+    void copyEvent(long position, MutableDirectBuffer target, int offset) {
+        target.putLong(offset, getStoredMember(position) < 0 ? otherHeader : EVENT_HEADER, LITTLE_ENDIAN);
+        target.putBytes(offset + Messages.HEADER_LENGTH, events, getOffset(position), BODY_LENGTH);
+    }
+
     public int getCapacity() {
         return capacity;
     }
@@ -74,16 +102,16 @@ public final class EventRing {
     }
 
     public int getMember(long position) {
-        return members.getInt(getSlot(position) * Integer.BYTES, LITTLE_ENDIAN);
+        int storedMember = getStoredMember(position);
+        return storedMember < 0 ? ~storedMember : storedMember;
     }
 
-    public UnsafeBuffer getBuffer() {
-        return events;
+    private int getStoredMember(long position) {
+        return members.getShort(getSlot(position) * Short.BYTES, LITTLE_ENDIAN);
     }
 
-    /** Returns the offset in {@link #getBuffer} of the header of the event at {@code position}. */
-    public int getOffset(long position) {
-        return getSlot(position) * EVENT_LENGTH;
+    private int getOffset(long position) {
+        return getSlot(position) * BODY_LENGTH;
     }
 
     private int getSlot(long position) {

@@ -108,6 +108,8 @@ public final class EventStream {
         private long position;
         private long sentPosition;
         private long earliestArchiveReadNs;
+        private long sendIntervalNs;
+        private long nextSendNs = Long.MIN_VALUE;
         private int chunkBytes;
         private int failedReadCount;
 
@@ -144,8 +146,21 @@ public final class EventStream {
                 return requestChunk(nowNs);
             }
             leaveArchive();
+            if (position == ring.getEndPosition()) {
+                return NO_DEADLINE;
+            } else if (nowNs < nextSendNs && !isLagging()) {
+                return nextSendNs;
+            }
             sendFromRing(nowNs);
+            if (sendIntervalNs > 0 && position == ring.getEndPosition()) {
+                nextSendNs = nowNs + sendIntervalNs;
+            }
             return position < ring.getEndPosition() && sink.canSend() ? nowNs : NO_DEADLINE;
+        }
+
+        /** Collects new events for {@code intervalNs}, so that the client costs fewer system calls. */
+        public void setSendIntervalNs(long intervalNs) {
+            sendIntervalNs = intervalNs;
         }
 
         /** Returns whether the sink has taken all of the client's events before {@code endPosition}. */
@@ -210,9 +225,8 @@ public final class EventStream {
 
         private void fillBatch(long endPosition, EventObserver batchObserver, long nowNs) {
             for (; position < endPosition && !batch.isFull(); position++) {
-                if (EventRing.isInScope(scope, ring.getMember(position), ring.getBuffer(), ring.getOffset(position))) {
-                    batch.addEvent(ring.getBuffer(), ring.getOffset(position));
-                    batchObserver.onEventSent(ring.getBuffer(), ring.getOffset(position), nowNs);
+                if (ring.isInScope(scope, position)) {
+                    batchObserver.onEventSent(batch.getBuffer(), batch.addEvent(ring, position), nowNs);
                 }
             }
         }

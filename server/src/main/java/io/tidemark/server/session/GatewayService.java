@@ -31,6 +31,7 @@ import io.tidemark.server.session.admission.WindowListener;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import io.tidemark.server.session.client.Session;
+import io.tidemark.upgrade.EventConverter;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -70,8 +71,8 @@ public final class GatewayService extends RoleService {
                 outbox,
                 listener);
         ring = new EventRing(context.tuning().getInt(Setting.EVENT_RING_CAPACITY));
-        Function<GatewayListener, PredecessorFactory> predecessors =
-                listener -> context.previousReleases().createFactory(getGroup(), listener::onAccountEvent);
+        Function<GatewayListener, PredecessorFactory> predecessors = listener ->
+                context.previousReleases().createFactory(getGroup(), new EventConverter(listener::onAccountEvent));
         var archive = new LogEventStore(
                 context.environment().disk(), context.layout().getGroupCount(), factory, predecessors, replayers);
         eventStream = new EventStream(

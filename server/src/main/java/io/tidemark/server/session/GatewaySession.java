@@ -9,17 +9,22 @@ import io.tidemark.protocol.wire.OrderWindowEncoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.server.events.EarlierClientSink;
 import io.tidemark.server.events.EventStream;
+import io.tidemark.server.events.UserNameSink;
 import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import io.tidemark.server.session.client.Session;
 import java.util.BitSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** A client's order requests to a gateway, and the events of its members. */
 final class GatewaySession implements Session {
+    /** A drop copy of the whole exchange, such as the recorder, gets every event, which would add a write to each iteration of the event loop. */
+    private static final long EXCHANGE_SEND_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final GatewayService service;
     private final Client client;
     private final CommandGate gate;
@@ -57,9 +62,12 @@ final class GatewaySession implements Session {
                         position,
                         client.identity().getPrimaryPrincipal(),
                         client.identity(),
-                        EarlierClientSink.adaptSink(
-                                client.output(), client.options().schemaVersion()),
+                        client.options().schemaVersion() <= EarlierClientSink.MAX_SCHEMA_VERSION
+                                ? new EarlierClientSink(client.output())
+                                : new UserNameSink(client.output(), service::getGateway),
                         latencyRecorder);
+        events.setSendIntervalNs(
+                client.options().isDropCopy() && !client.identity().isMember() ? EXCHANGE_SEND_INTERVAL_NS : 0);
         hasSentEvents = events::hasSentEvents;
         long evictionCount = service.getGateway()
                 .getClientEvictionCount(UserIds.getMember(client.identity().getUserId()), resumePosition);

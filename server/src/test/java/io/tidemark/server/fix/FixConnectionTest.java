@@ -523,6 +523,21 @@ class FixConnectionTest {
     }
 
     @Test
+    void reportNamesItsTraderButNotTheMembersOwnToken() {
+        addTraders();
+
+        assertThat(logOnUser("alice", "").exchangeText(formatOrder(2)))
+                .singleElement()
+                .asString()
+                .contains("|150=0|", "|453=1|448=alice|447=D|452=12|");
+        assertThat(logOn().exchangeText(formatOrder(2)))
+                .singleElement()
+                .asString()
+                .contains("|150=0|")
+                .doesNotContain("|453=");
+    }
+
+    @Test
     void enteredTradeReachesOnlyTheSessionsWithItsAccount() {
         addTraders();
         Client alice = logOnUser("alice", "");

@@ -41,7 +41,7 @@ class RouteAuthorizationTest {
             all | GET /openapi.yaml, GET /user, GET /exchange, GET /spreads
             all | GET /members/{member}/accounts, GET /members/{member}/orders, GET /members/{member}/positions
             all | GET /members/{member}/fills/{day}, GET /members/{member}/account-profits/{day}
-            all | GET /members/{member}/settled-positions/{day}
+            all | GET /members/{member}/settled-positions/{day}, GET /members/{member}/order-history
             operator read_only member trader risk viewer | GET /members/{member}, GET /members/{member}/statements/{day}
             operator read_only member trader risk viewer | GET /members/{member}/transfers/{day}
             operator member trader limited_trader risk | POST /members/{member}/cancel-all

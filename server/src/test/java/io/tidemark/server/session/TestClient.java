@@ -13,11 +13,14 @@ import io.tidemark.protocol.wire.ProtocolErrorDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
+import io.tidemark.protocol.wire.UserNameDecoder;
 import io.tidemark.server.connection.ClientConnection;
 import io.tidemark.server.connection.ClientRegistry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -33,12 +36,18 @@ public final class TestClient implements FrameSink {
     final ClientConnection connection;
     public final List<Event> events = new ArrayList<>();
     public final Queue<UnsafeBuffer> receivedFrames = new ArrayDeque<>();
+
+    /** For each event, the latest name of its user that preceded it, or else the user's number. */
+    final List<String> eventUsers = new ArrayList<>();
+
+    final List<Long> eventTimesUs = new ArrayList<>();
     long nextPosition;
     int eventCountAtResult;
     boolean isReading = true;
 
     private final SimulatedServers servers;
     private final Queue<UnsafeBuffer> unreadRequests = new ArrayDeque<>();
+    private final Map<Short, String> namesByNumber = new HashMap<>();
     private long sentRequestCount;
     private long lastOrderId;
 
@@ -129,6 +138,11 @@ public final class TestClient implements FrameSink {
         if (Messages.getTemplateId(frame, 0) == RequestResultDecoder.TEMPLATE_ID) {
             eventCountAtResult = events.size();
         }
+        if (Messages.getTemplateId(frame, 0) == UserNameDecoder.TEMPLATE_ID) {
+            UserNameDecoder user = Messages.wrapDecoder(new UserNameDecoder(), frame, 0);
+            namesByNumber.put(user.userNumber(), user.name());
+            return true;
+        }
         if (Messages.getTemplateId(frame, 0) != EventBatchDecoder.TEMPLATE_ID) {
             return receivedFrames.add(frame);
         }
@@ -137,6 +151,8 @@ public final class TestClient implements FrameSink {
                 next < length;
                 next += Messages.getFixedLength(frame, next)) {
             AccountEventDecoder event = Messages.wrapDecoder(new AccountEventDecoder(), frame, next);
+            eventUsers.add(namesByNumber.getOrDefault(event.userNumber(), Short.toString(event.userNumber())));
+            eventTimesUs.add(event.timeUs());
             events.add(
                     new Event(event.account(), event.sequence(), event.orderId(), event.eventType(), event.reason()));
         }

@@ -60,7 +60,8 @@ class ModuleDependencyTest {
             upgrade     | protocol replication frozen
             frozen      | frozen
             client      | protocol
-            server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client
+            trail       | protocol reference client
+            server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client trail
             workload    | protocol reference margin client
             audit       | protocol reference margin marks escrow replication gateway engine ledger upgrade client server workload
             simulation  | protocol reference margin marks escrow replication gateway engine ledger client server workload audit

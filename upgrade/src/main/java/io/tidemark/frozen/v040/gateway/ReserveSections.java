@@ -55,6 +55,7 @@ final class ReserveSections {
             output.write(bytes, 0, lossOffset - keptLength - 1);
             output.write(bytes, lossOffset - keptLength, keptLength);
             output.write(bytes, bytes.length - averageLength, averageLength);
+            output.writeInt(/* userNumber, cancelUserNumber */ 0);
         });
     }
 
@@ -67,6 +68,7 @@ final class ReserveSections {
                 output.writeLong(order.key);
                 output.writeUTF(pending.kind.name());
                 output.writeLong(pending.requestId);
+                output.writeShort(/* userNumber */ 0);
                 output.writeInt(pending.quantity);
                 Snapshots.writeLongs(output, pending.price, pending.freezePrice, pending.lotMargin);
                 output.writeInt(pending.gatewayQuantity);
@@ -89,6 +91,7 @@ final class ReserveSections {
                 byte[] bytes = toBytes(request::writeSnapshot);
                 output.write(bytes, 0, REQUEST_ESTIMATE_OFFSET);
                 output.write(bytes, REQUEST_ESTIMATE_OFFSET + 1, bytes.length - REQUEST_ESTIMATE_OFFSET - 1);
+                output.writeShort(/* userNumber */ 0);
             });
             output.writeLong(queue.progressTimeNs);
         });

@@ -60,5 +60,6 @@ public final class SettingsSection {
         Snapshots.writeEach(output, revokedHashes, output::writeUTF);
         output.writeInt(/* lastNumbersByMember */ 0);
         output.writeInt(UserStore.NOT_IMPORTED);
+        output.writeInt(/* removedNames */ 0);
     }
 }

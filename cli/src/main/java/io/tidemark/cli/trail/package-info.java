@@ -1,0 +1,2 @@
+/** The commands of the order trail. */
+package io.tidemark.cli.trail;
