@@ -391,6 +391,12 @@
     <data name="user" id="2" type="Bytes" description="A User in its binary form"/>
   </sbe:message>
 
+  <sbe:message name="AccountLimitUpdate" id="810" sinceVersion="5" description="Replaces all limits of some accounts. Only shard 0 and their gateway apply it">
+    <field name="gateway" id="1" type="int32"/>
+    <field name="accountCount" id="2" type="int32"/>
+    <data name="limits" id="3" type="Bytes" description="For each account, its index and its LimitLevels"/>
+  </sbe:message>
+
   <sbe:message name="UserRemoval" id="641" sinceVersion="5">
     <field name="userId" id="1" type="int32"/>
   </sbe:message>

@@ -114,5 +114,15 @@
         <validValue name="TRADE_ENTERED">42</validValue>
         <validValue name="POSITION_TRANSFERRED">43</validValue>
         <validValue name="ACCOUNT_REGROUPED">44</validValue>
+    <!-- Account limits and order protections. A session of schema version 4 or below receives the nearest earlier reason instead. -->
+    <validValue name="ACCOUNT_CREDIT_LIMIT">50</validValue>
+    <validValue name="ACCOUNT_POSITION_LIMIT">51</validValue>
+    <validValue name="ACCOUNT_ORDER_SIZE">52</validValue>
+    <validValue name="PRODUCT_NOT_ALLOWED">53</validValue>
+    <validValue name="CLOSE_ONLY">54</validValue>
+    <validValue name="PRICE_BAND">55</validValue>
+    <validValue name="MAX_ORDER_VALUE">56</validValue>
+    <validValue name="RATE_LIMIT">57</validValue>
+    <validValue name="SELF_MATCH">58</validValue>
   </enum>
 </types>

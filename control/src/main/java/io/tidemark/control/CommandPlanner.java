@@ -1,5 +1,6 @@
 package io.tidemark.control;
 
+import io.tidemark.control.limits.AccountLimitPlanner;
 import io.tidemark.control.user.KillSwitchPlanner;
 import io.tidemark.control.user.UserPlanner;
 import io.tidemark.protocol.GroupLayout;
@@ -96,6 +97,9 @@ public final class CommandPlanner {
             return planAccounts(addition.accounts());
         } else if (command instanceof Command.SetGroup change) {
             return planRegrouping(change);
+        } else if (command instanceof Command.SetAccountLimits limits) {
+            var planner = new AccountLimitPlanner(settings, limits);
+            return new ChangePlan(ChangePlan.Kind.SETTING, planner.encodeMessages(), List.of(planner.getGateways()));
         } else if (command instanceof Command.SetCloseExemption exemption) {
             return planCloseExemption(exemption);
         } else if (command instanceof Command.ReleaseGains release) {

@@ -1,5 +1,6 @@
 package io.tidemark.control;
 
+import io.tidemark.control.limits.AccountLimitDescriptions;
 import io.tidemark.control.user.UserDescriptions;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.admin.Command;
@@ -56,6 +57,8 @@ public final class RecentDecisions {
         List<String> settings = new ArrayList<>(listSettings(command.request.command(), referenceData));
         if (isBoundToTradingDay(command.request.command())) {
             settings.add(TRADING_DAY);
+        } else if (command.request.command() instanceof Command.SetAccountLimits limits) {
+            settings.addAll(AccountLimitDescriptions.listOverlappedSettings(limits));
         }
         for (String setting : settings) {
             Decision latest = decisionsBySetting.get(setting);
@@ -204,6 +207,8 @@ public final class RecentDecisions {
             return List.of("group of account " + change.account());
         } else if (command instanceof Command.HedgeCommand change) {
             return List.of(HedgeUpdates.describeSetting(change));
+        } else if (command instanceof Command.SetAccountLimits limits) {
+            return AccountLimitDescriptions.listSettings(limits);
         } else if (command instanceof Command.SetMemberToken token) {
             return List.of("token of member " + token.member());
         } else if (command instanceof Command.SetCloseExemption exemption) {

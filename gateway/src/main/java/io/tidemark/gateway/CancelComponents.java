@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.cancel.AccountLimitCancels;
 import io.tidemark.gateway.cancel.CancelOnDisconnect;
 import io.tidemark.gateway.cancel.CancelScan;
 import io.tidemark.gateway.cancel.Cancellations;
@@ -13,6 +14,7 @@ import io.tidemark.protocol.wire.Reason;
 /** The components that cancel orders. */
 final class CancelComponents {
     final OversizedOrders oversizedOrders;
+    final AccountLimitCancels limitCancels;
     final Shortfalls shortfalls;
     final MassCancelConfirmations confirmations;
     final CancelScan scan;
@@ -23,6 +25,17 @@ final class CancelComponents {
     CancelComponents(CoreComponents core, CloseComponents closes, PathComponents path, GatewayListener listener) {
         oversizedOrders = new OversizedOrders(
                 core.contracts, core.orders, core.engines, core.relayedCancels, core.batches, core.writer);
+        limitCancels = new AccountLimitCancels(
+                core.accounts,
+                core.contracts,
+                core.orders,
+                core.usage,
+                core.closeRises,
+                closes.reserves.getExits(),
+                core.engines,
+                core.relayedCancels,
+                core.batches,
+                core.writer);
         shortfalls = new Shortfalls(
                 core.accounts,
                 core.contracts,

@@ -12,6 +12,8 @@ import io.tidemark.gateway.credit.FundingProofs;
 import io.tidemark.gateway.credit.HeldLeases;
 import io.tidemark.gateway.credit.MarkProbes;
 import io.tidemark.gateway.credit.SampledMargins;
+import io.tidemark.gateway.order.AccountUsage;
+import io.tidemark.gateway.order.CloseRises;
 import io.tidemark.gateway.order.RelayedCancels;
 import io.tidemark.gateway.order.UnconfirmedRequests;
 import io.tidemark.gateway.state.AccountStates;
@@ -43,6 +45,8 @@ final class CoreComponents {
     final Contracts contracts;
     final EngineExposures exposures;
     final Positions positions;
+    final AccountUsage usage;
+    final CloseRises closeRises;
     final OrderTable orders;
     final UnconfirmedRequests pendingRequests;
     final GatewayCounters counters;
@@ -77,6 +81,8 @@ final class CoreComponents {
         contracts = new Contracts(settings, layout);
         exposures = new EngineExposures(layout, accounts, contracts, writer);
         positions = new Positions(exchange, accounts);
+        usage = new AccountUsage(contracts, positions);
+        closeRises = new CloseRises(contracts, positions);
         orders = new OrderTable(accounts);
         pendingRequests = new UnconfirmedRequests();
         counters = new GatewayCounters();

@@ -34,6 +34,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.reference.limits.LimitTable;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.InputCursor;
@@ -168,6 +169,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
     public boolean isExemptFromCloseFunding(int member) {
         GatewayMember state = core.accounts.findMember(member);
         return state != null && closes.reserves.getExits().isExempt(state);
+    }
+
+    /** Returns the limits that bind one of this gateway's accounts, or null. */
+    public @Nullable LimitTable findLimits(int account) {
+        return core.accounts.getAccount(account).limits;
     }
 
     public int getEpoch() {
@@ -307,6 +313,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         fixDispatcher.dispatchActions();
         cancels.cancelOnDisconnect.endEntry(core.clock.getNowNs());
         cancels.oversizedOrders.endEntry(core.clock.getNowNs());
+        cancels.limitCancels.endEntry();
         core.relayedCancels.endEntry(core.clock.getNowNs());
         cancels.scan.endEntry();
         cancels.confirmations.sendProbes();
@@ -332,6 +339,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         controlDeadlineNs = Math.min(
                 controlDeadlineNs,
                 Math.min(core.relayedCancels.getNextDeadlineNs(), cancels.oversizedOrders.getNextDeadlineNs()));
+        controlDeadlineNs = Math.min(controlDeadlineNs, cancels.limitCancels.getNextDeadlineNs());
         long reserveDeadlineNs = Math.min(closes.reserves.getNextDeadlineNs(), closes.reviews.getNextDeadlineNs());
         long scanDeadlineNs = Math.min(cancels.scan.getNextDeadlineNs(), reserveDeadlineNs);
         return Math.min(Math.min(controlDeadlineNs, scanDeadlineNs), Math.min(creditDeadlineNs, sessionDeadlineNs));

@@ -51,6 +51,7 @@ final class GatewaySnapshot {
         path.shedder.writeSnapshot(output);
         core.relayedCancels.writeSnapshot(output);
         cancels.oversizedOrders.writeSnapshot(output);
+        cancels.limitCancels.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
     }
 
@@ -87,6 +88,7 @@ final class GatewaySnapshot {
         path.shedder.readSnapshot(input);
         core.relayedCancels.readSnapshot(input);
         cancels.oversizedOrders.readSnapshot(input);
+        cancels.limitCancels.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
     }
 }

@@ -9,6 +9,7 @@ import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.user.Permission;
 import io.tidemark.protocol.user.User;
+import io.tidemark.protocol.wire.AccountLimitUpdateDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.CloseExemptionDecoder;
@@ -63,6 +64,9 @@ final class OperatorChanges {
                     UserUpdateDecoder.TEMPLATE_ID,
                     UserRemovalDecoder.TEMPLATE_ID,
                     UsersImportedDecoder.TEMPLATE_ID -> onUserChanged(core.settings.applyUserMessage(buffer, offset));
+            case AccountLimitUpdateDecoder.TEMPLATE_ID ->
+                cancels.limitCancels.onNewLimits(
+                        core.settings.getAccountLimits().applyUpdate(buffer, offset));
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);
                 closes.reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);
@@ -82,7 +86,8 @@ final class OperatorChanges {
             case ChangeEndDecoder.TEMPLATE_ID -> {
                 long changeNumber =
                         wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber();
-                if (!cancels.oversizedOrders.tryDeferAck(sourceGroup, changeNumber)) {
+                if (!cancels.oversizedOrders.tryDeferAck(sourceGroup, changeNumber)
+                        && !cancels.limitCancels.tryDeferAck(sourceGroup, changeNumber)) {
                     closes.reviews.onChangeEnd(sourceGroup, changeNumber);
                 }
             }

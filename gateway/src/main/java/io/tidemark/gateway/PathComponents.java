@@ -3,6 +3,7 @@ package io.tidemark.gateway;
 import io.tidemark.fix.FixAcceptor;
 import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.gateway.cancel.EarlyRemovals;
+import io.tidemark.gateway.check.AccountLimitCheck;
 import io.tidemark.gateway.check.Admission;
 import io.tidemark.gateway.check.DeskOrderCheck;
 import io.tidemark.gateway.check.LoadShedder;
@@ -54,10 +55,11 @@ final class PathComponents {
         var funding = new OrderFunding(core.contracts, core.proofs, core.credit, closes.reserves, unfundedCloses);
         var deskOrders = new DeskOrderCheck(
                 core.contracts, core.positions, core.orders, core.credit, funding, core.engines, lifecycle);
-        var newOrders =
-                new NewOrderCheck(validator, core.contracts, core.engines, core.credit, funding, lifecycle, deskOrders);
-        var replaces =
-                new ReplaceCheck(validator, core.contracts, core.orders, core.engines, core.credit, funding, lifecycle);
+        var limits = new AccountLimitCheck(core.contracts, core.usage, core.closeRises, closes.reserves);
+        var newOrders = new NewOrderCheck(
+                validator, core.contracts, core.engines, core.credit, limits, funding, lifecycle, deskOrders);
+        var replaces = new ReplaceCheck(
+                validator, core.contracts, core.orders, core.engines, core.credit, limits, funding, lifecycle);
         var admission = new Admission(
                 newOrders, replaces, core.orders, core.pendingRequests, core.credit, core.engines, lifecycle, events);
         parkedRequests = new ParkedRequests(core.clock, validator, admission, core.credit, core.orders);

@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
+import io.tidemark.control.limits.AccountLimitReport;
 import io.tidemark.escrow.batch.BatchScheduler;
 import io.tidemark.escrow.lender.Pool;
 import io.tidemark.escrow.policy.AllocationPolicy;
@@ -40,6 +41,7 @@ import io.tidemark.ledger.valuation.UnreportedFillHolds;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
@@ -703,6 +705,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public Page<UserInfo> listUsers(LedgerRequest.ListUsers query) {
         return reports.listUsers(query);
+    }
+
+    @Override
+    public Page<AccountLimit.Row> listAccountLimits(LedgerRequest.ListAccountLimits query) {
+        return new AccountLimitReport(shard.getReferenceData(), shard.settings.getAccountLimits()).readPage(query);
     }
 
     @Override

@@ -33,6 +33,14 @@ public final class RejectReview {
             Reason.HALTED,
             Reason.EXPIRED,
             Reason.MAX_ORDER_SIZE,
+            Reason.ACCOUNT_CREDIT_LIMIT,
+            Reason.ACCOUNT_POSITION_LIMIT,
+            Reason.ACCOUNT_ORDER_SIZE,
+            Reason.PRODUCT_NOT_ALLOWED,
+            Reason.CLOSE_ONLY,
+            Reason.PRICE_BAND,
+            Reason.MAX_ORDER_VALUE,
+            Reason.RATE_LIMIT,
             Reason.DISCONNECTED,
             Reason.NOT_AUTHORIZED);
 

@@ -5,6 +5,7 @@ import io.tidemark.client.EngineCancels;
 import io.tidemark.client.OperatorClient;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.Change;
@@ -302,6 +303,25 @@ public final class RiskDesk extends MemberQueries {
                         IntStream.of(calls.getAuthorityGroup()),
                         cursor,
                         start -> new LedgerRequest.ListUsers(member, start))
+                .requireComplete();
+    }
+
+    /** Lists the limits of both levels: of {@code account}, of all accounts of {@code member}, or of all members if both are null. */
+    public List<AccountLimit.Row> listAccountLimits(@Nullable String member, @Nullable String account)
+            throws IOException {
+        return calls.readPages(
+                        IntStream.of(calls.getAuthorityGroup()),
+                        start -> new LedgerRequest.ListAccountLimits(member, account, start))
+                .toList();
+    }
+
+    /** Reads one page of {@link #listAccountLimits}. */
+    public ClusterPage<AccountLimit.Row> readAccountLimitPage(
+            @Nullable String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
+        return calls.readPage(
+                        IntStream.of(calls.getAuthorityGroup()),
+                        cursor,
+                        start -> new LedgerRequest.ListAccountLimits(member, account, start))
                 .requireComplete();
     }
 

@@ -20,6 +20,7 @@ public final class NewOrderCheck {
     private final Contracts contracts;
     private final EngineChannels engines;
     private final CreditCheck credit;
+    private final AccountLimitCheck limits;
     private final OrderFunding funding;
     private final OrderLifecycle lifecycle;
     private final DeskOrderCheck deskCheck;
@@ -30,6 +31,7 @@ public final class NewOrderCheck {
             Contracts contracts,
             EngineChannels engines,
             CreditCheck credit,
+            AccountLimitCheck limits,
             OrderFunding funding,
             OrderLifecycle lifecycle,
             DeskOrderCheck deskCheck) {
@@ -37,6 +39,7 @@ public final class NewOrderCheck {
         this.contracts = contracts;
         this.engines = engines;
         this.credit = credit;
+        this.limits = limits;
         this.funding = funding;
         this.lifecycle = lifecycle;
         this.deskCheck = deskCheck;
@@ -98,6 +101,10 @@ public final class NewOrderCheck {
         if (requirement.cents > Money.MAX_CENTS) {
             return Outcome.denied(Reason.INVALID_QUANTITY);
         }
+        Reason violation = limits.checkOpening(request, account, requirement);
+        if (violation != Reason.NONE) {
+            return Outcome.denied(violation);
+        }
         Outcome outcome = funding.fundOpeningLots(request, account, requirement, denial);
         if (!outcome.isAcquired() && !credit.needsLimitVerdict(outcome, account, requirement)) {
             return outcome;
@@ -129,7 +136,10 @@ public final class NewOrderCheck {
                 : funding.checkRestingLoss(request, account, request.contract, uncoveredLoss);
         if (outcome.isAcquired()) {
             requirement.setLotFreeze(isMarket ? Math.min(0, uncoveredLoss) : uncoveredLoss);
-            outcome = funding.fundNewClose(request, account, requirement, denial);
+            Reason violation = limits.checkClose(request, account, requirement);
+            outcome = violation == Reason.NONE
+                    ? funding.fundNewClose(request, account, requirement, denial)
+                    : Outcome.denied(violation);
         }
         if (outcome.isAcquired()) {
             lifecycle.startOrder(request, account, requirement, protectPrice(price, uncoveredLoss), Reason.NONE);

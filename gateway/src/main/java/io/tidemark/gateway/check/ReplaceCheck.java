@@ -23,6 +23,7 @@ public final class ReplaceCheck {
     private final OrderTable orders;
     private final EngineChannels engines;
     private final CreditCheck credit;
+    private final AccountLimitCheck limits;
     private final OrderFunding funding;
     private final OrderLifecycle lifecycle;
 
@@ -37,6 +38,7 @@ public final class ReplaceCheck {
             OrderTable orders,
             EngineChannels engines,
             CreditCheck credit,
+            AccountLimitCheck limits,
             OrderFunding funding,
             OrderLifecycle lifecycle) {
         this.validator = validator;
@@ -44,6 +46,7 @@ public final class ReplaceCheck {
         this.orders = orders;
         this.engines = engines;
         this.credit = credit;
+        this.limits = limits;
         this.funding = funding;
         this.lifecycle = lifecycle;
     }
@@ -112,6 +115,10 @@ public final class ReplaceCheck {
         if (!engines.isResponsive(order.contract)) {
             return credit.awaitMarks(request, account, order.contract);
         }
+        Reason violation = limits.checkOpening(request, account, requirement);
+        if (violation != Reason.NONE) {
+            return Outcome.denied(violation);
+        }
         Outcome outcome = funding.fundOpeningLots(request, account, requirement, denial);
         if (outcome.isAcquired()) {
             lifecycle.amendOrder(request, account, order, requirement);
@@ -147,6 +154,10 @@ public final class ReplaceCheck {
             return admitReducingVersion(request, account, order);
         }
         requirement.cents = MarginMath.capCents(requirement.cents);
+        Reason violation = isExempt ? Reason.NONE : limits.checkClose(request, account, requirement);
+        if (violation != Reason.NONE) {
+            return Outcome.denied(violation);
+        }
         outcome = funding.fundReplacedClose(request, account, order, requirement, denial);
         if (outcome.isAcquired()) {
             lifecycle.amendOrder(request, account, order, requirement);
@@ -156,11 +167,13 @@ public final class ReplaceCheck {
 
     /**
      * A reducing replace needs cents only because the mark or the margin rate has risen. It must not wait or fail for that, so if the
-     * slice lacks them it keeps the freeze that the order would have kept anyway.
+     * slice or the account's credit lacks them it keeps the freeze that the order would have kept anyway.
      */
     private Outcome admitReducingVersion(Request request, AccountState account, Order order) {
         requirement.lots = 0;
-        if (requirement.cents != 0 && !credit.tryAcquireFunds(account, requirement.cents)) {
+        if (requirement.cents != 0
+                && !(limits.fitsGrossMargin(account, MarginMath.capCents(requirement.cents))
+                        && credit.tryAcquireFunds(account, requirement.cents))) {
             request.freezePrice = versions.getLatestFreezePrice();
             requirement.setFreeze(versions.getLatestLotMargin(), /* cents= */ 0);
         }
@@ -170,13 +183,14 @@ public final class ReplaceCheck {
 
     /**
      * Funds a replace both as an opening order and as a close, so that it can take the effect that the order has when its engine
-     * reaches it. One that has a loss to secure, needs further lots of a limit, or lacks funds or a lease waits for the conversion instead.
+     * reaches it. One that has a loss to secure, needs further lots of a limit, has account limits, or lacks funds or a lease waits for the conversion instead.
      */
     private Outcome admitConditionalVersion(Request request, AccountState account, Order order, Reason denial) {
         int quantity = (int) request.quantity;
         request.freezePrice = contracts.selectFreezePrice(order.contract, request.price);
         long margin = contracts.computeLotMargin(order.contract, request.freezePrice);
         if (denial == Reason.NONE
+                && account.limits == null
                 && contracts.computeOpeningLoss(order.contract, order.isBuy, request.price, margin) == 0
                 && versions.computeExtraLots(quantity, /* isOpening= */ true) == 0
                 && contracts.computeUncoveredLoss(order.contract, order.isBuy, request.price) <= 0) {

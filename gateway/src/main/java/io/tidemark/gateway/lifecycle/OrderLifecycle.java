@@ -420,6 +420,7 @@ public final class OrderLifecycle {
 
     private void addFrozen(Order order, AccountState account, long cents) {
         order.frozen += cents;
+        account.frozen += cents;
         account.member.frozenByEngine[contracts.getContract(order.contract).engine()] += cents;
         account.member.frozen = Math.addExact(account.member.frozen, cents);
     }

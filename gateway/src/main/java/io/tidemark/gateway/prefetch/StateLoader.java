@@ -207,6 +207,7 @@ public final class StateLoader {
         for (int index = 0; index < accountCount; index++) {
             AccountState account = accounts.findAccount(distinctAccounts[index]);
             sum += account == null ? 0 : account.member.loadFunds();
+            sum += account == null || account.limits == null ? 0 : account.limits.loadFields();
         }
         return sum;
     }

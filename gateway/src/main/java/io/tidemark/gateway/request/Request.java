@@ -15,6 +15,7 @@ import java.io.IOException;
 /** A new order or a replace that the gateway has not decided yet. */
 public final class Request {
     public final FundsClaim claim = new FundsClaim();
+    public final LimitBreach breach = new LimitBreach();
 
     public boolean isReplace;
     public long clientId;

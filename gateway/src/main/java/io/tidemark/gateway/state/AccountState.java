@@ -3,6 +3,7 @@ package io.tidemark.gateway.state;
 import io.tidemark.gateway.request.ParkedQueue;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.limits.LimitTable;
 import org.jspecify.annotations.Nullable;
 
 /** An account whose home is this gateway. */
@@ -41,8 +42,21 @@ public final class AccountState {
     public long orderedLots;
 
     // Owned by Positions: the lots held in all contracts.
-    long longLots;
-    long shortLots;
+    public long longLots;
+    public long shortLots;
+
+    /** The sum of {@link Order#frozen} over its orders. */
+    public long frozen;
+
+    /** The stricter of the exchange's and the member's limits, or null if it has none. */
+    public @Nullable LimitTable limits;
+
+    // A cache of AccountUsage, on which no result depends: the margin at the version, and the lots opened or closed
+    // since.
+    public long valuedVersion;
+    public long grossMargin;
+    public long requirement;
+    public long changedLots;
 
     public final ReserveState reserve = new ReserveState();
 
@@ -127,6 +141,6 @@ public final class AccountState {
 
     /** For {@code Prefetcher}: reads the start and the end of the object, and returns a meaningless sum. */
     public int loadFields() {
-        return index + (int) lastSequence + (queue == null ? 0 : 1);
+        return index + (int) (lastSequence + changedLots) + (queue == null ? 0 : 1);
     }
 }

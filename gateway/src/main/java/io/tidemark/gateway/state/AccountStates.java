@@ -107,6 +107,11 @@ public final class AccountStates {
         }
     }
 
+    /** Copies the account's limits from the settings. */
+    public void applyLimits(AccountState account) {
+        account.limits = settings.getAccountLimits().getLevels(account.index).computeEffectiveLimits();
+    }
+
     public void writeSnapshot(DataOutput output) throws IOException {
         for (AccountState account : accounts) {
             output.writeLong(account.lastSequence);
@@ -142,6 +147,7 @@ public final class AccountStates {
         for (AccountState account : accounts) {
             account.lastSequence = input.readLong();
             account.lastOrderId = input.readLong();
+            applyLimits(account);
         }
         for (GatewayMember member : members.values()) {
             member.frozen = input.readLong();
@@ -167,6 +173,7 @@ public final class AccountStates {
         AccountState account = new AccountState(index, member);
         setGroup(account, group);
         accountsByIndex[index] = account;
+        applyLimits(account);
         accounts.add(account);
         member.accounts.add(account);
     }

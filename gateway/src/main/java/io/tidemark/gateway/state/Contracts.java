@@ -1,5 +1,6 @@
 package io.tidemark.gateway.state;
 
+import io.tidemark.margin.MarginGrowth;
 import io.tidemark.margin.OffMarketLoss;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.marks.PriceSets;
@@ -9,6 +10,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.MarginMath;
 import io.tidemark.reference.settings.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -23,7 +25,9 @@ public final class Contracts {
     private final GroupLayout layout;
     private final PriceSets priceSets;
     private final IntConsumer markAdopter = this::adoptMark;
+    private final MarginGrowth marginGrowth = new MarginGrowth();
     private int contractCount;
+    private int maxWeight;
 
     /** The elements of the terms' list. An array takes no interface call and no cast. */
     private Contract[] contracts;
@@ -96,6 +100,22 @@ public final class Contracts {
 
     void setMark(int contract, long price) {
         portfolio.setMark(contract, price);
+        marginGrowth.onLotMargin(contract, portfolio.getLotMargin(contract));
+    }
+
+    public MarginGrowth getMarginGrowth() {
+        return marginGrowth;
+    }
+
+    public int getMaxWeight() {
+        return maxWeight;
+    }
+
+    /** Returns the value of {@code quantity} lots in cents: at {@code price} or at the mark, whichever is larger in absolute value. */
+    public long computeOrderValue(int contract, long quantity, long price) {
+        long valuedPrice = price == Messages.NO_PRICE ? getMark(contract) : selectFreezePrice(contract, price);
+        long lotCents = MarginMath.roundDownToCents(Math.abs(terms.computeLotValue(contract, valuedPrice)));
+        return MarginMath.capCents(MarginMath.multiplySaturated(quantity, lotCents));
     }
 
     /** Returns the calculator at the current terms and marks, for reads. */
@@ -210,5 +230,7 @@ public final class Contracts {
         contracts =
                 IntStream.range(0, contractCount).mapToObj(terms::getContract).toArray(Contract[]::new);
         portfolio = new PortfolioCalculator(terms);
+        marginGrowth.resetMargins(portfolio, contractCount);
+        maxWeight = IntStream.of(terms.portfolioTerms.weights).max().orElse(1);
     }
 }

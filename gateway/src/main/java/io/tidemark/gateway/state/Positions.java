@@ -134,6 +134,7 @@ public final class Positions {
         for (Order order : orders.listOrders()) {
             AccountState account = accounts.getAccount(order.account);
             addOrder(order, account);
+            account.frozen += order.frozen;
             addClosingLots(order, account, order.isOpening ? 0 : order.heldLots);
             orderedLots.addLots(account, order.orderedRow, /* isOpening= */ true, order.isBuy, order.openingLots);
         }
@@ -143,6 +144,7 @@ public final class Positions {
         heldLots.addLots(account.index, contract, isLong, lots);
         account.longLots += isLong ? lots : 0;
         account.shortLots += isLong ? 0 : lots;
+        account.changedLots += Math.abs(lots);
     }
 
     private void checkReservation(AccountState account, int row, int contract, boolean isLong) {

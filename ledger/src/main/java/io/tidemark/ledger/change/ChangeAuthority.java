@@ -6,6 +6,7 @@ import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
 import io.tidemark.control.ParsedCommand;
 import io.tidemark.control.RecentDecisions;
+import io.tidemark.control.limits.AccountLimitDescriptions;
 import io.tidemark.control.user.KillSwitchPlanner;
 import io.tidemark.control.user.UserDescriptions;
 import io.tidemark.ledger.lease.GrantedLeases;
@@ -128,6 +129,11 @@ public final class ChangeAuthority {
             decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
             changeLog.showToMember(
                     request.key(), UserDescriptions.findMember(request.command(), shard.getReferenceData()));
+            if (request.command() instanceof Command.SetAccountLimits limits) {
+                changeLog.showToMember(
+                        request.key(), AccountLimitDescriptions.findMember(limits, shard.getReferenceData()));
+                changeLog.addRemark(request.key(), AccountLimitDescriptions.describeOtherLevel(limits, shard.settings));
+            }
             changeLog.addRemark(
                     request.key(), new KillSwitchPlanner(shard.settings).describeRemainingBlock(request.command()));
             startRollout(request.key(), plan);

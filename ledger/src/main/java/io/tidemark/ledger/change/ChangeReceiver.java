@@ -15,6 +15,7 @@ import io.tidemark.protocol.RetiredMessages;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.AccountLimitUpdateDecoder;
 import io.tidemark.protocol.wire.ChangeAckEncoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
@@ -116,6 +117,8 @@ public final class ChangeReceiver {
                     UserRemovalDecoder.TEMPLATE_ID,
                     UsersImportedDecoder.TEMPLATE_ID -> shard.settings.applyUserMessage(buffer, offset);
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
+            case AccountLimitUpdateDecoder.TEMPLATE_ID ->
+                shard.settings.getAccountLimits().applyUpdate(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 // Only gateways keep the exemptions.
             }

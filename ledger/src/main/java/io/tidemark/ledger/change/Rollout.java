@@ -12,6 +12,7 @@ import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.ChangeEndEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.limits.AccountLimitStore;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -84,6 +85,7 @@ final class Rollout {
             if (group != shard.layout.getShardGroup(shard.index)) {
                 plan.messages().stream()
                         .map(UnsafeBuffer::new)
+                        .filter(message -> AccountLimitStore.isAddressedTo(message, group))
                         .forEach(message -> shard.outbox.send(group, message, 0, message.capacity()));
                 shard.writer.send(
                         group, shard.writer.begin(new ChangeEndEncoder()).changeNumber(changeNumber));

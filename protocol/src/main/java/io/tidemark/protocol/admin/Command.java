@@ -217,6 +217,17 @@ public sealed interface Command {
     record SetMemberKillSwitch(String member, @Nullable String account, boolean engaged)
             implements Command, MemberScoped {}
 
+    /**
+     * Applies all of {@code updates} or none: to the own limits of {@code member}, or to the exchange's if that is null. It completes once
+     * no live order exceeds the new limits.
+     */
+    record SetAccountLimits(@Nullable String member, List<AccountLimit.Update> updates)
+            implements Command, MemberScoped {
+        public SetAccountLimits {
+            checkRowCount("updates", updates);
+        }
+    }
+
     /** While exempt, and until the next settlement at most, the member's closes need no funds. */
     record SetCloseExemption(String member, boolean exempt) implements Command {}
 

@@ -185,6 +185,16 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Lists the account limits of both levels. Null selects all members, or all accounts of {@code member}. */
+    record ListAccountLimits(
+            @Nullable String member, @Nullable String account, Page.Cursor start)
+            implements MemberQuery<Page<AccountLimit.Row>> {
+        @Override
+        public Page<AccountLimit.Row> readFrom(LedgerView ledger) {
+            return ledger.listAccountLimits(this);
+        }
+    }
+
     /** Lists the kill switches that are engaged. A member's user gets those that block one of the member's accounts. */
     record ListKillSwitches() implements LedgerRequest<List<ExchangeInfo.KillSwitchInfo>> {
         @Override

@@ -22,7 +22,7 @@ public enum Permission {
     READ_ACCOUNTS(AccessRole.values()),
     /** Funds, transfers and statements. They cover all accounts, so a user with a list of accounts lacks this permission. */
     READ_FUNDS(OPERATOR, READ_ONLY, MEMBER, TRADER, RISK, VIEWER),
-    /** Users, kill switches and the history of commands. */
+    /** Users, account limits, kill switches and the history of commands. */
     READ_CONTROLS(OPERATOR, READ_ONLY, RISK),
     /** What concerns several members, or the nodes. */
     READ_EXCHANGE(OPERATOR, READ_ONLY),

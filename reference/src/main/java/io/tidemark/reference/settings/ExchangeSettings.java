@@ -20,6 +20,7 @@ import io.tidemark.protocol.wire.SpreadCountEncoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceDataCodec;
 import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.limits.AccountLimitStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -36,7 +37,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicated state that operators change: reference data, kill switches and users. Every state machine has
+ * The replicated state that operators change: reference data, kill switches, users and limits. Every state machine has
  * its own instance and passes it the messages that shard 0 rolls out.
  */
 public final class ExchangeSettings {
@@ -48,6 +49,7 @@ public final class ExchangeSettings {
     private final KillSwitches exchangeSwitches = new KillSwitches();
     private final KillSwitches memberSwitches = new KillSwitches();
     private final UserStore users = new UserStore();
+    private final AccountLimitStore accountLimits = new AccountLimitStore();
 
     /** The updates of the parts that precede the last one of a change. */
     private final List<ReferenceUpdate> pendingUpdates = new ArrayList<>();
@@ -80,6 +82,10 @@ public final class ExchangeSettings {
     /** Returns the indexes of the members, groups or accounts whose kill switch of the member's or of the exchange's level is engaged. */
     public IntStream listBlocked(PartyType partyType, boolean isOfMember) {
         return getSwitches(isOfMember).getEngaged(partyType).stream();
+    }
+
+    public AccountLimitStore getAccountLimits() {
+        return accountLimits;
     }
 
     public UserStore getUsers() {
@@ -228,6 +234,7 @@ public final class ExchangeSettings {
         exchangeSwitches.writeSnapshot(output);
         memberSwitches.writeSnapshot(output);
         users.writeSnapshot(output);
+        accountLimits.writeSnapshot(output);
 
         Snapshots.writeEach(output, pendingUpdates, update -> update.writeTo(output));
     }
@@ -238,6 +245,7 @@ public final class ExchangeSettings {
         exchangeSwitches.readSnapshot(input);
         memberSwitches.readSnapshot(input);
         users.readSnapshot(input);
+        accountLimits.readSnapshot(input);
 
         Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
     }

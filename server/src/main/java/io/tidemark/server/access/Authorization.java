@@ -91,6 +91,8 @@ public final class Authorization {
                     : new Rule(READ_EXCHANGE, null);
         } else if (request instanceof CancelRequest cancel) {
             return new Rule(CANCEL_ALL, cancel.member());
+        } else if (request instanceof LedgerRequest.ListAccountLimits query) {
+            return new Rule(READ_CONTROLS, query.member());
         } else if (request instanceof LedgerRequest.ListUsers query) {
             return new Rule(READ_CONTROLS, query.member());
         } else if (request instanceof LedgerRequest.GetChange

@@ -50,6 +50,7 @@ public final class ApiRouter {
         ChangeRoutes.addRoutes(api);
         ListingRoutes.addRoutes(api);
         MarkRoutes.addRoutes(api);
+        LimitRoutes.addRoutes(api);
         SpreadRoutes.addRoutes(api);
         CorrectionRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);

@@ -1,7 +1,6 @@
 package io.tidemark.server.events;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountEventEncoder;
@@ -12,8 +11,8 @@ import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Sends events to a client of release 0.4.0 or earlier, which fails on the reasons of the desk's corrections. It gets their fills without
- * a reason, and their cancels and rejects as {@code cancel_requested}.
+ * Sends events to a client of release 0.4.0 or earlier, which fails on a later reason. It gets the fills of the desk's corrections without
+ * a reason, and cancels and rejects with the nearest reason that it knows.
  */
 public final class EarlierClientSink implements FrameSink {
     private static final int FIRST_VERSION_WITH_CORRECTIONS = 5;
@@ -44,16 +43,30 @@ public final class EarlierClientSink implements FrameSink {
         for (int start = EventBatchWriter.HEADER_LENGTH; start < length; start += EventRing.EVENT_LENGTH) {
             Reason reason =
                     Messages.wrapDecoder(decoder, buffer, offset + start).reason();
-            if (DeskOrderIds.isKind(reason) || reason == Reason.ACCOUNT_REGROUPED) {
+            Reason earlierReason = toEarlierReason(reason);
+            if (earlierReason != reason) {
                 if (copy == null) {
                     copy = new UnsafeBuffer(new byte[length]);
                     copy.putBytes(0, buffer, offset, length);
                 }
                 new AccountEventEncoder()
                         .wrap(copy, start + Messages.HEADER_LENGTH)
-                        .reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : Reason.CANCEL_REQUESTED);
+                        .reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : earlierReason);
             }
         }
         return copy == null ? sink.send(buffer, offset, length) : sink.send(copy, 0, length);
+    }
+
+    private static Reason toEarlierReason(Reason reason) {
+        return switch (reason) {
+            case LIQUIDATION, TRADE_BUSTED, TRADE_ENTERED, POSITION_TRANSFERRED, ACCOUNT_REGROUPED, SELF_MATCH ->
+                Reason.CANCEL_REQUESTED;
+            case ACCOUNT_CREDIT_LIMIT -> Reason.INSUFFICIENT_FUNDS;
+            case ACCOUNT_POSITION_LIMIT, PRODUCT_NOT_ALLOWED, CLOSE_ONLY -> Reason.MEMBER_POSITION_LIMIT;
+            case ACCOUNT_ORDER_SIZE, MAX_ORDER_VALUE -> Reason.MAX_ORDER_SIZE;
+            case PRICE_BAND -> Reason.PRICE_LIMIT;
+            case RATE_LIMIT -> Reason.OVERLOADED;
+            default -> reason;
+        };
     }
 }

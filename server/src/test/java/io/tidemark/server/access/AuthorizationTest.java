@@ -32,13 +32,13 @@ class AuthorizationTest {
             all | ListFills, ListAccountProfits, ListSettledPositions
             operator read_only member trader risk viewer | GetHeldFunds, ListFunds, GetStatement, ListTransfers
             operator member trader limited_trader risk | CancelAll, ListAwaitedGateways
-            operator read_only risk | ListUsers, ListKillSwitches, ListChanges, GetChange, GetLedgerTime
+            operator read_only risk | ListUsers, ListAccountLimits, ListKillSwitches, ListChanges, GetChange, GetLedgerTime
             operator read_only | GetCounters, GetActivity, ListCreditChecks, GetIdleLots, ListWorkingLots, GetEngineProgress
             operator read_only | GetTransfer, FindTrade, ListLimits, ListStatements, PreviewSettlement, ListLeads, GetLedgerProgress
             """);
 
     private static final Map<String, Set<String>> COMMANDS = TestUsers.parseTable("""
-            operator risk | AddUser, ChangeUser, SetUserToken, RemoveUser, SetMemberToken, SetMemberKillSwitch
+            operator risk | AddUser, ChangeUser, SetUserToken, RemoveUser, SetMemberToken, SetMemberKillSwitch, SetAccountLimits
             operator | SetMark, SetProductMark, SetLead, SetMarkVolume, ConfirmMarks, SetMarginRate, SetPositionLimit
             operator | SetMaxOrderQuantity, SetHalt, SetPriceLimits, AddListings, AddMember, AddAccounts, SetKillSwitch
             operator | SetCloseExemption, ReleaseGains, Settle, SetSpread, RemoveSpread, SetCalendarCharge

@@ -47,6 +47,10 @@ class RouteAuthorizationTest {
             operator member trader limited_trader risk | POST /members/{member}/cancel-all
             operator read_only risk | GET /members/{member}/users, GET /kill-switches, GET /changes, GET /changes/{key}
             operator risk | POST /members/{member}/users, PUT /members/{member}/users/{user}, DELETE /members/{member}/users/{user}
+            operator read_only risk | GET /members/{member}/account-limits
+            operator risk | POST /members/{member}/account-limits
+            operator read_only | GET /account-limits
+            operator | POST /account-limits
             operator risk | PUT /members/{member}/users/{user}/token, PUT /members/{member}/token
             operator risk | PUT /kill-switches/{scope}/{id}, GET /ledger-time
             operator read_only | GET /members, GET /users, GET /statements/{day}, GET /limits, GET /leads

@@ -51,6 +51,9 @@ public final class GatewayImporter {
         getField(gateway, "shedder", LoadShedder.class).writeSnapshot(output);
         OrderSections.writeRelayedCancels(gateway, output);
         OrderSections.writeOversizedOrders(output);
+        // AccountLimitCancels: no changed account and no change.
+        output.writeInt(0);
+        output.writeInt(0);
         output.writeInt(/* restartableAccountCount */ 0);
     }
 }

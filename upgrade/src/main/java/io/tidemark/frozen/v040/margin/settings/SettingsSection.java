@@ -37,6 +37,7 @@ public final class SettingsSection {
             }
         }
         writeUsers(settings.getTokenRegistry(), settings.getReferenceData(), output);
+        output.writeInt(/* accountLimits */ 0);
         List<?> pendingUpdates = getField(settings, "pendingUpdates", List.class);
         Snapshots.writeEach(output, pendingUpdates, update -> ((ReferenceUpdate) update).writeTo(output));
     }
