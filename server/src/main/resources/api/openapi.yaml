@@ -345,6 +345,66 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /account-limits:
+    get:
+      operationId: listAccountLimits
+      summary: The limits of all accounts, at both levels
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/AccountLimitPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: setAccountLimits
+      summary: Change the exchange's account limits, all or none
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountLimitUpdates' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/account-limits:
+    get:
+      operationId: listMemberAccountLimits
+      summary: The limits of a member's accounts, at both levels
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/AccountLimitPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: setMemberAccountLimits
+      summary: Change a member's own account limits, all or none
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountLimitUpdates' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/users:
     get:
       operationId: listMemberUsers
@@ -1101,6 +1161,54 @@ components:
         member: { type: [string, 'null'] }
         accounts: { type: [array, 'null'], items: { $ref: '#/components/schemas/Name' }, description: Null for all accounts }
         has_token: { type: boolean, description: False if a restore has brought back a user whose token was revoked }
+    AccountLimitValues:
+      description: An absent value is not set.
+      type: object
+      additionalProperties: false
+      properties:
+        credit: { $ref: '#/components/schemas/Money' }
+        max_order_quantity: { type: integer, format: int64 }
+        max_order_value: { $ref: '#/components/schemas/Money' }
+        max_long: { type: integer, format: int64, description: 'Weighted lots of a product, held or ordered' }
+        max_short: { type: integer, format: int64 }
+        close_only: { type: boolean }
+        products: { type: array, items: { $ref: '#/components/schemas/Name' }, description: The only products in which the account may open }
+    AccountLimitUpdates:
+      type: object
+      additionalProperties: false
+      required: [updates]
+      properties:
+        updates:
+          type: array
+          maxItems: 100000
+          items:
+            description: Keeps the limits that it neither sets nor removes.
+            type: object
+            additionalProperties: false
+            required: [account]
+            properties:
+              account: { $ref: '#/components/schemas/Name' }
+              product: { type: string, description: 'Omit it for each product without a value of its own. It has no effect on `credit` and `products`' }
+              set: { $ref: '#/components/schemas/AccountLimitValues' }
+              remove: { type: array, items: { type: string, enum: [credit, max_order_quantity, max_order_value, max_long, max_short, close_only, products] } }
+    AccountLimitPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [account, member, owner, product, limits]
+            properties:
+              account: { $ref: '#/components/schemas/Name' }
+              member: { $ref: '#/components/schemas/Name' }
+              owner: { type: [string, 'null'], description: "The member for its own limits, and null for the exchange's" }
+              product: { type: [string, 'null'] }
+              limits: { $ref: '#/components/schemas/AccountLimitValues' }
+        next_cursor: { type: [string, 'null'] }
     UserPage:
       type: object
       additionalProperties: false

@@ -1,5 +1,6 @@
-// The dialog in which an operator fills in a correction, reviews it and sends it.
+// The dialog in which a user fills in a correction or a limit, reviews it and sends it.
 
+import { createLimitForm } from './account-limits.js';
 import { ApiError, getLedgerTime, sendChange } from './api.js';
 import { CONFIRM_DELAY_MS, RESPONSE_TIMEOUT_MS, generateKey } from './confirmation.js';
 import { createElement, findElement, setText } from './dom.js';
@@ -50,12 +51,17 @@ const CORRECTIONS = {
 /** The key and the ledger time of the reviewed values. They stay while the outcome is unknown, so that a repetition is safe. */
 let decision = null;
 
-const getCorrection = () => CORRECTIONS[findElement('#correction-kind').value];
+let forms;
 
-export function startCorrectionDialog() {
-  findElement('#correction-kind').append(...Object.keys(CORRECTIONS).map((name) => createElement('option', '', name)));
+const getCorrection = () => forms[findElement('#correction-kind').value];
+
+/** A risk user of `member` has only the form of the limits. */
+export function startCorrectionDialog(member) {
+  forms = { ...(!member && CORRECTIONS), ...createLimitForm(member) };
+  setText('#correction-title', member ? 'Account limits' : 'Correction');
+  findElement('#correction-kind').append(...Object.keys(forms).map((name) => createElement('option', '', name)));
   findElement('#correction-kind').addEventListener('change', renderFields);
-  findElement('#correction-open').addEventListener('click', () => findElement('#correction').showModal());
+  findElement(member ? '#account-limits button' : '#correction-open').addEventListener('click', () => findElement('#correction').showModal());
   findElement('#correction-close').addEventListener('click', () => findElement('#correction').close());
   findElement('#correction-edit').addEventListener('click', () => editValues(''));
   findElement('#correction form').addEventListener('submit', (event) => {
@@ -83,7 +89,7 @@ function editValues(message, className) {
 
 function reviewValues() {
   const reviewed = decision = { key: generateKey(), decisionTime: getLedgerTime() };
-  renderState({ submitLabel: 'Confirm', message: 'Check the values. The correction applies at once.', className: 'warning' });
+  renderState({ submitLabel: 'Confirm', message: 'Check the values. The change applies at once.', className: 'warning' });
   findElement('#correction-submit').disabled = true;
   setTimeout(() => { findElement('#correction-submit').disabled &&= decision !== reviewed; }, CONFIRM_DELAY_MS);
 }

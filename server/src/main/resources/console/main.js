@@ -1,3 +1,4 @@
+import { startAccountLimitPanel } from './account-limits.js';
 import { startActivityPanels } from './activity.js';
 import { apiEvents, clearToken, getJson, hasToken, storeToken } from './api.js';
 import { startControlPanels } from './controls.js';
@@ -37,11 +38,12 @@ function showConsole(user) {
   if (user.member) {
     lockSelectedMember(user.member);
     startMemberDeskPanels(user);
+    startAccountLimitPanel(user.member);
   } else {
     startMemberPanel();
   }
   startCreditPanel();
-  if (user.role === 'operator') startCorrectionDialog();
+  if (user.role !== 'read_only') startCorrectionDialog(user.member);
   if (!user.member) {
     startLimitPanel();
     startActivityPanels();

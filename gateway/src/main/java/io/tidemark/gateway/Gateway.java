@@ -34,7 +34,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
-import io.tidemark.reference.limits.LimitTable;
+import io.tidemark.reference.limits.AccountLimitStore;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.InputCursor;
@@ -171,9 +171,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return state != null && closes.reserves.getExits().isExempt(state);
     }
 
-    /** Returns the limits that bind one of this gateway's accounts, or null. */
-    public @Nullable LimitTable findLimits(int account) {
-        return core.accounts.getAccount(account).limits;
+    /** Returns the limits of this gateway's accounts, for reads only. */
+    public AccountLimitStore getAccountLimits() {
+        return core.settings.getAccountLimits();
     }
 
     public int getEpoch() {

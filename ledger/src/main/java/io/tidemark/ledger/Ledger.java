@@ -108,6 +108,7 @@ import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.CarriedImbalance;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.limits.AccountLimitStore;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
@@ -705,6 +706,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public Page<UserInfo> listUsers(LedgerRequest.ListUsers query) {
         return reports.listUsers(query);
+    }
+
+    /** Returns the limits of all accounts if this is shard 0, for reads only. */
+    public AccountLimitStore getAccountLimits() {
+        return shard.settings.getAccountLimits();
     }
 
     @Override

@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayChecker extends GroupChecker {
     private final Gateway gateway;
     private final FillSequence fills;
+    private final AccountLimitChecker accountLimits;
     private final Int2ObjectHashMap<AccountEventChecker> streams = new Int2ObjectHashMap<>();
     private final AccountEventDecoder eventDecoder = new AccountEventDecoder();
     private final OrderFilledDecoder fillDecoder = new OrderFilledDecoder();
@@ -88,6 +89,7 @@ final class GatewayChecker extends GroupChecker {
                 });
         credit = new GatewayCredit(cluster, group, gateway);
         closeFunding = new CloseFunding(gateway);
+        accountLimits = new AccountLimitChecker(gateway, () -> positions.store);
     }
 
     @Override
@@ -122,12 +124,14 @@ final class GatewayChecker extends GroupChecker {
                     + (fillDecoder.actingVersion() >= 5 ? Math.max(0, fillDecoder.uncollectedFreeze()) : 0);
         }
         credit.balances.observeReceived(buffer, offset);
+        accountLimits.observeReceived(buffer, offset);
         currentOrder = credit.lots.observeMessage(group, buffer, offset);
     }
 
     @Override
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
         credit.balances.observeSent(buffer, offset);
+        accountLimits.observeSent(buffer, offset);
         if (observedReferenceData != gateway.getReferenceData()) {
             observedReferenceData = gateway.getReferenceData();
             credit.observeMarginRates();
@@ -183,6 +187,7 @@ final class GatewayChecker extends GroupChecker {
             getEventStream(live.account()).restoreOrder(acceptance, live.filledQuantity());
         }
         restoreCredit();
+        accountLimits.restoreModel();
     }
 
     @Override

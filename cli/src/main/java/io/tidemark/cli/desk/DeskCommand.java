@@ -2,6 +2,7 @@ package io.tidemark.cli.desk;
 
 import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
+import io.tidemark.cli.desk.limits.AccountLimitCommands;
 import io.tidemark.cli.desk.user.MemberTokenCommand;
 import io.tidemark.cli.desk.user.UserCommands;
 import picocli.CommandLine.Command;
@@ -20,6 +21,8 @@ import picocli.CommandLine.Command;
             ControlCommands.SetMarginRate.class,
             ControlCommands.SetPositionLimit.class,
             ControlCommands.SetMaxOrderSize.class,
+            AccountLimitCommands.SetAccountLimit.class,
+            AccountLimitCommands.ImportAccountLimits.class,
             ListingCommands.SetPriceLimits.class,
             ListingCommands.Halt.class,
             ListingCommands.Resume.class,
@@ -59,6 +62,7 @@ import picocli.CommandLine.Command;
             ReportCommands.ListPositions.class,
             ReportCommands.ListOrders.class,
             ReportCommands.ListLimits.class,
+            AccountLimitCommands.ListAccountLimits.class,
             ReportCommands.ListKillSwitches.class,
             ReportCommands.ListProducts.class,
             ReportCommands.ListContracts.class,

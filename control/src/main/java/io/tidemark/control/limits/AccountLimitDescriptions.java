@@ -1,5 +1,6 @@
 package io.tidemark.control.limits;
 
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.AccountLimit;
@@ -102,7 +103,10 @@ public final class AccountLimitDescriptions {
                     ? "[" + joinFirst(values.products(), MAX_LISTED_PRODUCTS, " ", Bounds::formatName) + "]"
                     : null;
         }
-        return kind == Kind.CLOSE_ONLY ? Boolean.toString(number == 0) : Decimals.format(number, kind.getScale());
+        if (kind == Kind.CLOSE_ONLY) {
+return Boolean.toString(number == 0);
+}
+return kind.getScale() == 0 ? number.toString() : Money.format(number);
     }
 
     private static <T> String joinFirst(

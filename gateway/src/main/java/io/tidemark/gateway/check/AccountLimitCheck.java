@@ -43,7 +43,7 @@ public final class AccountLimitCheck {
         }
         return violation != Reason.NONE || fitsGrossMargin(account, requirement.cents)
                 ? violation
-                : checkCredit(request.breach, account, limits.getCredit(), requirement);
+                : checkCredit(request.breach, account, limits.getCredit(), requirement, /* rise= */ 0);
     }
 
     /** Only the credit can refuse a close, and only if the close raises the requirement. */
@@ -58,9 +58,8 @@ public final class AccountLimitCheck {
         }
         rises.loadPositions(account);
         rises.addLiveCloses(account, close.isLongSide());
-        return rises.computeRise(close.contract, close.isLongSide(), close.lots) == 0
-                ? Reason.NONE
-                : checkCredit(request.breach, account, limits.getCredit(), close);
+        long rise = rises.computeRise(close.contract, close.isLongSide(), close.lots);
+        return rise == 0 ? Reason.NONE : checkCredit(request.breach, account, limits.getCredit(), close, rise);
     }
 
     /** Returns whether the credit covers {@code cents} more without any hedge credit, and so after any fills of closes. */
@@ -103,10 +102,13 @@ public final class AccountLimitCheck {
                         Reason.ACCOUNT_POSITION_LIMIT);
     }
 
-    private Reason checkCredit(LimitBreach breach, AccountState account, long credit, Requirement requirement) {
+    /** The close reserve counts at least as {@code rise}, because it follows the marks with a delay. */
+    private Reason checkCredit(
+            LimitBreach breach, AccountState account, long credit, Requirement requirement, long rise) {
         long committedCents = usage.computeRequirement(account) + account.frozen + requirement.cents;
-        long reserveCents =
-                account.holdsBothSides() ? computeReserve(account, requirement, credit - committedCents) : 0;
+        long reserveCents = account.holdsBothSides()
+                ? Math.max(rise, computeReserve(account, requirement, credit - committedCents))
+                : 0;
         // No fills can remove more than all of the hedge credit.
         long useAfter = committedCents
                 + Math.min(reserveCents, usage.computeGrossMargin(account) - usage.computeRequirement(account));

@@ -150,6 +150,11 @@ public final class CsvReader {
         return precedingLineCount + row.getLineNumber();
     }
 
+    /** Returns the names of the header, as {@link #getColumn} takes them. */
+    public List<String> getColumnNames() {
+        return header.names();
+    }
+
     /** Returns the column with the lower-case {@code name}. One that the file lacks is empty in every row. */
     public Column getColumn(String name) {
         int index = header.names().indexOf(name);

@@ -13,6 +13,7 @@ import io.tidemark.cli.io.CommandFailedException;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.ChangeRoutes;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -88,6 +89,15 @@ public final class ApiClient {
         return value == null
                 ? path
                 : path + (path.contains("?") ? "&" : "?") + name + "=" + escapeText(value.toString());
+    }
+
+    /** Returns {@code member}, or if that is null the caller's member, which is null for a user of the exchange. */
+    public @Nullable String findMember(@Nullable String member) throws IOException {
+        if (member != null) {
+            Bounds.checkIdentifier("member", member);
+            return member;
+        }
+        return readJson("/user").path("member").stringValue(null);
     }
 
     public JsonNode readJson(String path) throws IOException {

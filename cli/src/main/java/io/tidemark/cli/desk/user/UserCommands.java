@@ -221,8 +221,7 @@ public final class UserCommands {
         @Override
         public void runCommand(ApiClient client) throws IOException {
             printRows(
-                    client.readRows(
-                            UserSelection.formatListPath(UserSelection.findMember(client, member)), Integer.MAX_VALUE),
+                    client.readRows(UserSelection.formatListPath(client.findMember(member)), Integer.MAX_VALUE),
                     new Table()
                             .addComputed("member", row -> row.path("member").stringValue(""))
                             .addText("name", "role")

@@ -24,15 +24,6 @@ final class UserSelection {
     @Nullable
     String member;
 
-    /** Returns {@code member}, or if that is null the caller's member, which is null for a user of the exchange. */
-    static @Nullable String findMember(ApiClient client, @Nullable String member) throws IOException {
-        if (member != null) {
-            Bounds.checkIdentifier("member", member);
-            return member;
-        }
-        return client.readJson("/user").path("member").stringValue(null);
-    }
-
     static String formatListPath(@Nullable String member) {
         return member == null ? "/users" : formatPath("members", member, "users");
     }
@@ -40,7 +31,7 @@ final class UserSelection {
     /** Checks the name, and applies the default of {@link #member}. */
     void resolveMember(ApiClient client) throws IOException {
         Bounds.checkIdentifier("NAME", name);
-        member = findMember(client, member);
+        member = client.findMember(member);
     }
 
     String formatUserPath() {

@@ -48,6 +48,7 @@ final class RandomCluster {
     private final CancelCheck cancelCheck;
     private final ListingWorkload listingWorkload;
     private final CorrectionWorkload correctionWorkload;
+    private final LimitWorkload limitWorkload;
 
     /** Adds what happens to {@code counts}, by name. */
     RandomCluster(SplittableRandom random, Consumer<String> trace, Map<String, Long> counts) {
@@ -60,6 +61,7 @@ final class RandomCluster {
         cancelCheck = new CancelCheck(exchange);
         listingWorkload = new ListingWorkload(this);
         correctionWorkload = new CorrectionWorkload(this);
+        limitWorkload = new LimitWorkload(this);
         // The seed's bits decide, so that the other draws stay the same.
         for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
             if ((exchange.getConfig().seed() >>> (Byte.SIZE + gateway) & 1) != 0) {
@@ -93,16 +95,19 @@ final class RandomCluster {
         cancelCheck.scheduleCancelAlls(durationNs);
         listingWorkload.scheduleCommands(durationNs);
         correctionWorkload.scheduleCommands(durationNs);
+        limitWorkload.scheduleCommands(durationNs);
     }
 
     /** Runs the final checks. All faults must have ended. */
     void verifyRecovery() {
         correctionWorkload.stopCommands();
+        limitWorkload.stopCommands();
         listingWorkload.resumeTrading();
         addCount("archive files", new ArchiveCheck(exchange, calls).verifyArchives());
         exchange.waitUntilQuiescent();
         cancelCheck.verifyCancels(calls);
         correctionWorkload.verifyFills();
+limitWorkload.removeLimits();
         new RecoveryCheck(exchange, calls).verifyRecovery();
         addCount("confirmed cancel-alls", cancelCheck.getConfirmationCount());
         addCount("orders that a change in force forbade", changeCheck.verifyForbiddenOrders());

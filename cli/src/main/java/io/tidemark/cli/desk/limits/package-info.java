@@ -1,0 +1,2 @@
+/** The commands for account limits and order protections. */
+package io.tidemark.cli.desk.limits;

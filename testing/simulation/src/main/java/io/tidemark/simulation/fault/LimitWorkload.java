@@ -1,0 +1,90 @@
+package io.tidemark.simulation.fault;
+
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.AccountLimit;
+import io.tidemark.protocol.admin.AccountLimit.Kind;
+import io.tidemark.protocol.admin.Command;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.simulation.SimulatedRequest;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/** Sets and removes account limits that the workload reaches. It has its own random source, so the other draws stay the same. */
+final class LimitWorkload {
+    private static final int MAX_LOTS = 40;
+
+    private final RandomCluster cluster;
+    private final SplittableRandom random;
+    private boolean isEnabled;
+    private int lastKey;
+
+    LimitWorkload(RandomCluster cluster) {
+        this.cluster = cluster;
+        random = new SplittableRandom(cluster.exchange.getConfig().seed())
+                .split()
+                .split();
+        isEnabled = random.nextInt(3) == 0;
+    }
+
+    void scheduleCommands(long durationNs) {
+        for (int remaining = isEnabled ? random.nextInt(4) : 0; remaining > 0; remaining--) {
+            cluster.getScheduler().schedule(random.nextLong(durationNs), this::sendRandomCommand);
+        }
+    }
+
+    /** Drops the scheduled commands, so that the final checks see a constant state. */
+    void stopCommands() {
+        isEnabled = false;
+    }
+
+    /** The final checks expect every order that has funds to pass. All earlier commands must be complete. */
+void removeLimits() {
+if (lastKey > 0) {
+for (AccountLimit.Row row : cluster.exchange.getLedger(0).listAccountLimits(new LedgerRequest.ListAccountLimits(null, null, Page.Cursor.START)).rows()) {
+sendCommand(new Command.SetAccountLimits(row.owner(), List.of(new AccountLimit.Update(row.account(), row.product(), null, List.of(Kind.values())))));
+}
+cluster.exchange.waitUntilQuiescent();
+}
+}
+
+private void sendCommand(Command command) {
+cluster.sendRequest(new SimulatedRequest.OperatorCommand("limit-" + ++lastKey, command));
+}
+
+private void sendRandomCommand() {
+        if (isEnabled) {
+            sendCommand(drawAccountLimits(cluster.exchange.getReferenceData()));
+        }
+    }
+
+    private Command drawAccountLimits(ReferenceData data) {
+        int member = data.getAccountMember(random.nextInt(data.getAccountCount()));
+        boolean isOfMember = random.nextBoolean();
+        List<AccountLimit.Update> updates = IntStream.range(0, data.getAccountCount())
+                .filter(account -> isOfMember ? data.getAccountMember(account) == member : random.nextInt(3) == 0)
+                .mapToObj(account -> drawUpdate(data, data.getAccountName(account)))
+                .toList();
+        return new Command.SetAccountLimits(isOfMember ? data.getMember(member).name() : null, updates);
+    }
+
+    private AccountLimit.Update drawUpdate(ReferenceData data, String account) {
+        String product = data.getProduct(random.nextInt(data.getProductCount())).name();
+        Kind kind = random.nextInt(3) == 0 ? Kind.CREDIT : Kind.values()[random.nextInt(Kind.values().length)];
+        if (random.nextInt(4) == 0) {
+            return new AccountLimit.Update(
+                    account, random.nextBoolean() ? product : null, null, List.of(Kind.values()));
+        }
+        AccountLimit.Values none = AccountLimit.Values.NONE;
+        AccountLimit.Values values = switch (kind) {
+            case CREDIT -> none.withLimit(kind, random.nextLong(MAX_LOTS * RandomWorkload.TYPICAL_LOT_MARGIN_CENTS));
+            case MAX_ORDER_VALUE ->
+                none.withLimit(kind, random.nextLong(2 * MAX_LOTS * RandomWorkload.TYPICAL_LOT_MARGIN_CENTS));
+            case CLOSE_ONLY -> none.withCloseOnly(random.nextBoolean());
+            case PRODUCTS -> none.withProducts(List.of(product));
+            default -> none.withLimit(kind, random.nextInt(MAX_LOTS));
+        };
+        return new AccountLimit.Update(account, random.nextBoolean() ? product : null, values);
+    }
+}
