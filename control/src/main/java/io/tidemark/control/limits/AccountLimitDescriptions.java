@@ -1,8 +1,7 @@
 package io.tidemark.control.limits;
 
-import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Codes;
-import io.tidemark.protocol.Decimals;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AccountLimit.Kind;
 import io.tidemark.protocol.admin.Command;
@@ -104,9 +103,9 @@ public final class AccountLimitDescriptions {
                     : null;
         }
         if (kind == Kind.CLOSE_ONLY) {
-return Boolean.toString(number == 0);
-}
-return kind.getScale() == 0 ? number.toString() : Money.format(number);
+            return Boolean.toString(number == 0);
+        }
+        return kind.getScale() == 0 ? number.toString() : Money.format(number);
     }
 
     private static <T> String joinFirst(

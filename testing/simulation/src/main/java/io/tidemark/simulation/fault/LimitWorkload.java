@@ -1,10 +1,10 @@
 package io.tidemark.simulation.fault;
 
-import io.tidemark.protocol.admin.LedgerRequest;
-import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AccountLimit.Kind;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.simulation.SimulatedRequest;
 import java.util.List;
@@ -40,20 +40,25 @@ final class LimitWorkload {
     }
 
     /** The final checks expect every order that has funds to pass. All earlier commands must be complete. */
-void removeLimits() {
-if (lastKey > 0) {
-for (AccountLimit.Row row : cluster.exchange.getLedger(0).listAccountLimits(new LedgerRequest.ListAccountLimits(null, null, Page.Cursor.START)).rows()) {
-sendCommand(new Command.SetAccountLimits(row.owner(), List.of(new AccountLimit.Update(row.account(), row.product(), null, List.of(Kind.values())))));
-}
-cluster.exchange.waitUntilQuiescent();
-}
-}
+    void removeLimits() {
+        if (lastKey > 0) {
+            for (AccountLimit.Row row : cluster.exchange
+                    .getLedger(0)
+                    .listAccountLimits(new LedgerRequest.ListAccountLimits(null, null, Page.Cursor.START))
+                    .rows()) {
+                sendCommand(new Command.SetAccountLimits(
+                        row.owner(),
+                        List.of(new AccountLimit.Update(row.account(), row.product(), null, List.of(Kind.values())))));
+            }
+            cluster.exchange.waitUntilQuiescent();
+        }
+    }
 
-private void sendCommand(Command command) {
-cluster.sendRequest(new SimulatedRequest.OperatorCommand("limit-" + ++lastKey, command));
-}
+    private void sendCommand(Command command) {
+        cluster.sendRequest(new SimulatedRequest.OperatorCommand("limit-" + ++lastKey, command));
+    }
 
-private void sendRandomCommand() {
+    private void sendRandomCommand() {
         if (isEnabled) {
             sendCommand(drawAccountLimits(cluster.exchange.getReferenceData()));
         }

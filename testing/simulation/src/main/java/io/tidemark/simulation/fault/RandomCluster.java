@@ -107,7 +107,7 @@ final class RandomCluster {
         exchange.waitUntilQuiescent();
         cancelCheck.verifyCancels(calls);
         correctionWorkload.verifyFills();
-limitWorkload.removeLimits();
+        limitWorkload.removeLimits();
         new RecoveryCheck(exchange, calls).verifyRecovery();
         addCount("confirmed cancel-alls", cancelCheck.getConfirmationCount());
         addCount("orders that a change in force forbade", changeCheck.verifyForbiddenOrders());
