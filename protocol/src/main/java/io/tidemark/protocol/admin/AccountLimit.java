@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The limits of an account. The exchange and the account's member each have their own, and the stricter value binds. */
 public final class AccountLimit {
+    /** The ordinals are stored. */
     public enum Kind {
         /** In cents: the account's margin requirement, plus what its orders freeze. */
         CREDIT,
@@ -87,8 +88,8 @@ public final class AccountLimit {
     /**
      * Sets some limits of {@code account}, removes others, and keeps the rest.
      *
-     * @param product null for the default, which applies to each product without a value of its own. It has no effect on {@code credit} and
-     *     {@code products}
+     * @param product null for the default, which applies to each product without a value of its own. It has no effect on a kind
+     *     that is not {@linkplain Kind#isPerProduct per product}
      */
     @JsonInclude(Include.NON_NULL)
     public record Update(

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The limits of one account: a row of defaults, and a row for each product with a value of its own. A lower value is stricter. Immutable. */
+@SuppressWarnings("EnumOrdinal") // The ordinal of a kind is its column.
 public final class LimitTable {
     public static final long NO_LIMIT = Long.MAX_VALUE;
 

@@ -10,10 +10,16 @@ import io.tidemark.simulation.SimulatedRequest;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Sets and removes account limits that the workload reaches. It has its own random source, so the other draws stay the same. */
 final class LimitWorkload {
     private static final int MAX_LOTS = 40;
+
+    /** The repetitions are weights. */
+    private static final List<Kind> KINDS = Stream.concat(
+                    Stream.of(Kind.values()), Stream.of(Kind.CREDIT, Kind.CREDIT, Kind.CREDIT))
+            .toList();
 
     private final RandomCluster cluster;
     private final SplittableRandom random;
@@ -76,7 +82,7 @@ final class LimitWorkload {
 
     private AccountLimit.Update drawUpdate(ReferenceData data, String account) {
         String product = data.getProduct(random.nextInt(data.getProductCount())).name();
-        Kind kind = random.nextInt(3) == 0 ? Kind.CREDIT : Kind.values()[random.nextInt(Kind.values().length)];
+        Kind kind = KINDS.get(random.nextInt(KINDS.size()));
         if (random.nextInt(4) == 0) {
             return new AccountLimit.Update(
                     account, random.nextBoolean() ? product : null, null, List.of(Kind.values()));
