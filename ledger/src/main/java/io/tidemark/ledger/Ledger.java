@@ -2,6 +2,7 @@ package io.tidemark.ledger;
 
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
+import io.tidemark.control.limits.AccountLimitReport;
 import io.tidemark.escrow.batch.BatchScheduler;
 import io.tidemark.escrow.lender.Pool;
 import io.tidemark.escrow.policy.AllocationPolicy;
@@ -41,6 +42,7 @@ import io.tidemark.ledger.valuation.UnreportedFillHolds;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
@@ -107,6 +109,7 @@ import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.CarriedImbalance;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.limits.AccountLimitStore;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
@@ -711,6 +714,16 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public Page<UserInfo> listUsers(LedgerRequest.ListUsers query) {
         return reports.listUsers(query);
+    }
+
+    /** Returns the limits of all accounts if this is shard 0, for reads only. */
+    public AccountLimitStore getAccountLimits() {
+        return shard.settings.getAccountLimits();
+    }
+
+    @Override
+    public Page<AccountLimit.Row> listAccountLimits(LedgerRequest.ListAccountLimits query) {
+        return new AccountLimitReport(shard.getReferenceData(), shard.settings.getAccountLimits()).readPage(query);
     }
 
     @Override
