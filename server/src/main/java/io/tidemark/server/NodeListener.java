@@ -9,13 +9,14 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
 import io.tidemark.server.connection.ClientConnection;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.connection.HandshakeQueue;
+import io.tidemark.server.connection.HandshakeQueue.Handshake;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.ThrottledLog;
-import io.tidemark.server.loop.UnauthenticatedConnections;
 import io.tidemark.server.peer.TcpNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,7 +48,7 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
     private final ClientRegistry registry;
     private final InputBudget inputBudget;
     private final ThrottledLog log;
-    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+    private final HandshakeQueue handshakes;
     private final List<ClientSocket> sockets = new ArrayList<>();
     private int firstPolledIndex;
 
@@ -63,28 +64,34 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
         this.network = network;
         this.registry = registry;
         log = new ThrottledLog(NodeListener.class, loop);
+        handshakes = new HandshakeQueue(loop, inputBudget, this::startHandshake);
     }
 
     @Override
     public void onAccepted(SocketChannel channel) throws IOException {
+        handshakes.onAccepted(channel);
+    }
+
+    private Handshake startHandshake(SocketChannel channel) throws IOException {
         var limits = new FramedConnection.Limits(SessionProtocol.MAX_REQUEST_FRAME_LENGTH, SEND_BUFFER_LIMIT);
         var socket = new ClientSocket(
                 FramedConnection.accept(channel, tlsContext, loop.getSelector(), limits),
                 channel.socket().getInetAddress());
         sockets.add(socket);
-        unauthenticated.addConnection(socket.connection, socket::isAwaitingAuthentication, loop.nanoTime());
+        return new Handshake(socket.connection, socket::isAwaitingAuthentication);
     }
 
     /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
     @Override
     public void close() {
+        handshakes.close();
         sockets.forEach(socket -> socket.reservation.close());
     }
 
     /** Starts with another client each time, so that blocked clients take turns when the log has room again. */
     @Override
     public long poll(long nowNs) {
-        long deadlineNs = unauthenticated.poll(nowNs);
+        long deadlineNs = handshakes.poll(nowNs);
         int socketCount = sockets.size();
         firstPolledIndex = firstPolledIndex + 1 < socketCount ? firstPolledIndex + 1 : 0;
         for (int i = firstPolledIndex; i < firstPolledIndex + socketCount; i++) {

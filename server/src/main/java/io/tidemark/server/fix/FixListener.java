@@ -6,12 +6,13 @@ import io.tidemark.protocol.net.Tls;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.access.Authenticator;
+import io.tidemark.server.connection.HandshakeQueue;
+import io.tidemark.server.connection.HandshakeQueue.Handshake;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.ThrottledLog;
-import io.tidemark.server.loop.UnauthenticatedConnections;
 import io.tidemark.server.session.GatewayService;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
@@ -42,7 +43,7 @@ public final class FixListener implements Poller, AutoCloseable {
     private final ThrottledLog log;
     private final MessageParser parser = new MessageParser();
     private final SecureRandom random = new SecureRandom();
-    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+    private final HandshakeQueue handshakes;
     private final List<FixSocket> sockets = new ArrayList<>();
     private @Nullable TcpListener tcpListener;
     private long listeningTerm;
@@ -62,6 +63,7 @@ public final class FixListener implements Poller, AutoCloseable {
         this.service = service;
         this.authenticator = authenticator;
         log = new ThrottledLog(FixListener.class, loop);
+        handshakes = new HandshakeQueue(loop, inputBudget, this::startHandshake);
     }
 
     public boolean hasConnections() {
@@ -74,6 +76,7 @@ public final class FixListener implements Poller, AutoCloseable {
         if (tcpListener != null && !(replica.isLeader() && replica.getTerm() == listeningTerm)) {
             tcpListener.close();
             tcpListener = null;
+            handshakes.close();
             sockets.forEach(FixSocket::close);
             sockets.clear();
             // The selector releases a closed socket in its next selection.
@@ -82,7 +85,7 @@ public final class FixListener implements Poller, AutoCloseable {
         if (tcpListener == null) {
             return replica.isLeader() ? tryListen(nowNs) : NO_DEADLINE;
         }
-        long deadlineNs = Math.min(tcpListener.poll(nowNs), unauthenticated.poll(nowNs));
+        long deadlineNs = Math.min(tcpListener.poll(nowNs), handshakes.poll(nowNs));
         for (int index = 0; index < sockets.size(); index++) {
             deadlineNs = Math.min(deadlineNs, sockets.get(index).poll(nowNs));
         }
@@ -95,13 +98,14 @@ public final class FixListener implements Poller, AutoCloseable {
     /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
     @Override
     public void close() {
+        handshakes.close();
         sockets.forEach(FixSocket::releaseReservation);
     }
 
     private long tryListen(long nowNs) {
         if (nowNs >= bindTimeNs) {
             try {
-                tcpListener = TcpListener.open(loop, address, this::acceptConnection);
+                tcpListener = TcpListener.open(loop, address, handshakes);
                 listeningTerm = service.getReplica().getTerm();
             } catch (IOException error) {
                 log.logWarning("FIX is unavailable: {}", error.getMessage());
@@ -112,12 +116,11 @@ public final class FixListener implements Poller, AutoCloseable {
     }
 
     /** The id is random, so that it differs from those in the entries of any other leader. */
-    private void acceptConnection(SocketChannel channel) throws IOException {
+    private Handshake startHandshake(SocketChannel channel) throws IOException {
         int guaranteedCount = FixLimits.GUARANTEED_SESSIONS_PER_MEMBER
                 * service.getReferenceData().getMemberCount();
         if (sockets.size() >= MAX_SOCKET_COUNT + guaranteedCount) {
-            channel.close();
-            return;
+            throw new IOException("the FIX listener has reached its limit of sockets");
         }
         long id = random.nextLong(1, Long.MAX_VALUE);
         Transport transport =
@@ -136,6 +139,6 @@ public final class FixListener implements Poller, AutoCloseable {
         socket.reserveMemory(
                 inputBudget.createReservation(channel.socket().getInetAddress(), () -> loop.execute(socket::close)),
                 tlsContext != null);
-        unauthenticated.addConnection(socket, socket::isAwaitingLogon, loop.nanoTime());
+        return new Handshake(socket, socket::isAwaitingLogon);
     }
 }

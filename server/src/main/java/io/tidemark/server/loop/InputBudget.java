@@ -24,6 +24,9 @@ public final class InputBudget {
     /** The record buffers of a TLS connection, and the longest handshake message. */
     public static final int TLS_BYTES = 96 << 10;
 
+    /** What a FIX connection with TLS holds before its logon, which is more than a binary one. */
+    private static final int HANDSHAKE_BYTES = 192 << 10;
+
     private static final int UNAUTHENTICATED_DIVISOR = 7;
 
     /** An evicted connection is closed by its own thread, so this part of a pool is kept for those that are still open. */
@@ -41,10 +44,28 @@ public final class InputBudget {
     /** Each connection is charged at least this much, which bounds their number. */
     private final long minConnectionBytes;
 
+    /** The handshakes with a permit take at most half of the pool and of a listener's limit, so they do not evict each other. */
+    private final long maxHandshakePermitCount;
+
+    private long handshakePermitCount;
+
     public InputBudget(long maxBytes, long maxConnectionCount) {
         unauthenticated = new Pool(maxBytes / UNAUTHENTICATED_DIVISOR, /* evictsOldest= */ true);
         authenticated = new Pool(maxBytes - unauthenticated.maxBytes, /* evictsOldest= */ false);
         minConnectionBytes = Math.max(1, maxBytes / maxConnectionCount);
+        long connectionCount = unauthenticated.maxBytes / Math.max(minConnectionBytes, HANDSHAKE_BYTES);
+        maxHandshakePermitCount = Math.min(connectionCount, UnauthenticatedConnections.MAX_CONNECTION_COUNT) / 2;
+    }
+
+    /** Returns whether a connection may start its handshake. */
+    public synchronized boolean tryAcquireHandshakePermit(boolean ignoresLimit) {
+        boolean isPermitted = ignoresLimit || handshakePermitCount < maxHandshakePermitCount;
+        handshakePermitCount += isPermitted ? 1 : 0;
+        return isPermitted;
+    }
+
+    public synchronized void releaseHandshakePermits(int count) {
+        handshakePermitCount -= count;
     }
 
     /**

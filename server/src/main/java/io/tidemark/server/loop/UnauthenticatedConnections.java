@@ -11,8 +11,9 @@ import org.agrona.CloseHelper;
  * closed instead of the newest, so idle sockets cannot lock a legitimate user out.
  */
 public final class UnauthenticatedConnections implements Poller {
-    private static final int MAX_CONNECTION_COUNT = 512;
-    private static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+    public static final long TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
+    static final int MAX_CONNECTION_COUNT = 512;
 
     private record Entry(AutoCloseable connection, BooleanSupplier isPending, long deadlineNs) {}
 
