@@ -20,8 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class TlsTransport extends Transport {
     private static final int RECORDS_PER_BUFFER = 2;
 
+    /** A handshake takes about 3 ms, so one thread could not reconnect thousands of sessions within their grace period. */
+    private static final int HANDSHAKE_THREAD_COUNT =
+            Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+
     /** Its queue holds at most one task for each connection. */
-    private static final Executor HANDSHAKE_EXECUTOR = Executors.newSingleThreadExecutor(task -> {
+    private static final Executor HANDSHAKE_EXECUTOR = Executors.newFixedThreadPool(HANDSHAKE_THREAD_COUNT, task -> {
         Thread thread = new Thread(task, "tls-handshake");
         thread.setDaemon(true);
         return thread;
