@@ -28,7 +28,7 @@ collected for those lots: 2,500 on 5,000. The shard now holds that amount until 
 | Cancel an unfunded close on an unreachable engine through the shard (B703, in f86dc9d0) | It also cancels funded closes whenever the engines of a restarted cluster start last |
 | Count a mark as stale 0.7 s earlier, so that the cancels end within 2 s | On paper, each failover of an engine cancels the closes of members without spare funds |
 
-The last two remain [known limits](../../docs/known-issues.md).
+The last two were [adopted later](b900-b902-fills-beyond-a-reserve.md).
 
 ## B705: a restart cancelled a funded close
 
@@ -38,5 +38,5 @@ While one engine had started and another had not, the reserve had to cover the d
 ## The restore that changed `frozen` by 20.00
 
 A reserve depends on its history. If stale marks raise the need and the claim fails, the relaxation bisects one leg, and that tighter bound of the calendar charges stays after the marks return.
-`UnfundedReserveTest.staleMarksCanLeaveATighterReserve` shows that. B705's fix removes that cause from a restart. `FaultTest` keeps its tolerance, because the review that follows still claims the slack which a fill has left in a bound.
+A test showed that until B901 cancelled its close. B705's fix removes that cause from a restart. `FaultTest` keeps its tolerance, because the review that follows still claims the slack which a fill has left in a bound.
 Forgetting the bisection would make it exact, but would leave 1,000 held for a spread's close that needs 400.

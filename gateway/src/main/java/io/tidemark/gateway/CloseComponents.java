@@ -42,7 +42,8 @@ final class CloseComponents {
                 core.engines,
                 core.relayedCancels);
         var exits = new SpreadExits(core.settings, core.contracts, core.positions, permits);
-        reserves = new CloseReserves(core.clock, core.accounts, core.holder, core.margins, confirmed, needs, exits);
+        reserves = new CloseReserves(
+                core.clock, core.accounts, core.contracts, core.holder, core.margins, confirmed, needs, exits);
         claims = new ReserveClaims(core.clock, core.layout, core.holder, reserves, cancels, core.writer);
         lossHolds = new LossHolds(core.accounts, core.contracts, core.orders, reserves);
         changes = new ReserveChanges(

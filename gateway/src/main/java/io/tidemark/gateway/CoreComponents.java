@@ -86,7 +86,7 @@ final class CoreComponents {
         engines = new EngineChannels(layout, contracts, outbox, markProbes, enabledClients);
         batches = new BatchScheduler(policy.stepSize(), layout.getGroupCount(), writer, outbox::isResponsive);
         relayedCancels = new RelayedCancels(index, layout, accounts, contracts, orders, batches, outbox);
-        margins = new SampledMargins(clock, contracts, engines, exchange.referenceData());
+        margins = new SampledMargins(clock, contracts, markProbes, exchange.referenceData());
         proofs = new FundingProofs(leases, margins, positions);
         credit = new CreditCheck(holder, contracts, accounts.getLimitSlices(), leases, markProbes, proofs, counters);
     }

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * Cancels closes until an account's close reserve fits a cap. Opening orders are closes here. It visits them from the oldest, and keeps each that fits together with
  * those kept before it. So a close that adds nothing stays. An account with more orders than one entry allows takes several batches.
  *
- * <p>An engine whose marks are stale may only be restarting, and the deficit may end with its return. So the orders there come first and stay,
- * unless a shortfall or an operator's change needs their end. So do those of a fenced epoch, which the engines cancel.
+ * <p>An order of a fenced epoch, or on an unreachable engine, may have filled. So those come first, and count even if they are cancelled. The
+ * next review omits them, so that no order stays only because one of them needs more.
  */
 public final class CloseCancels {
     /** Each visit takes time linear in the portfolio. */
@@ -182,8 +182,7 @@ public final class CloseCancels {
         review.keptRetentions = new PositionStore();
         orders.streamOrders(review.account)
                 .filter(Order::isCountedByReserve)
-                .sorted(Comparator.comparing((Order order) -> canCancel(review, order))
-                        .thenComparingLong(order -> order.key))
+                .sorted(Comparator.comparing(this::isReachable).thenComparingLong(order -> order.key))
                 .forEach(order -> review.keys.add(order.key));
     }
 
@@ -195,11 +194,13 @@ public final class CloseCancels {
         }
         addKeptLots(review, order, 1);
         long need = computeKeptNeed(review);
-        if (need > review.maxCents && canCancel(review, order)) {
+        if (need > review.maxCents) {
             addKeptLots(review, order, -1);
-            if (need > computeKeptNeed(review)) {
+            boolean raisesNeed = need > computeKeptNeed(review);
+            if (raisesNeed) {
                 requestRemoval(review, order);
-            } else {
+            }
+            if (!raisesNeed || !isReachable(order)) {
                 addKeptLots(review, order, 1);
             }
         }
@@ -213,10 +214,8 @@ public final class CloseCancels {
         engines.requestRemoval(order, order.epoch == holder.getEpoch() ? review.reason : Reason.GATEWAY_FENCED);
     }
 
-    private boolean canCancel(Review review, Order order) {
-        return review.account.reserve.awaitingChangeCount > 0
-                || (order.epoch == holder.getEpoch()
-                        && (review.reason == Reason.SHORTFALL || engines.isResponsive(order.contract)));
+    private boolean isReachable(Order order) {
+        return order.epoch == holder.getEpoch() && engines.isResponsive(order.contract);
     }
 
     private long computeKeptNeed(Review review) {

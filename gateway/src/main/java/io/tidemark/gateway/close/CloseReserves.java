@@ -9,6 +9,7 @@ import io.tidemark.gateway.order.ConfirmedPositions;
 import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
+import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
@@ -59,6 +60,7 @@ public final class CloseReserves {
     private final LogClock clock;
     private final AccountStates accounts;
 
+    private final Contracts contracts;
     private final Holder holder;
     private final SampledMargins margins;
     private final ConfirmedPositions confirmed;
@@ -76,6 +78,7 @@ public final class CloseReserves {
     public CloseReserves(
             LogClock clock,
             AccountStates accounts,
+            Contracts contracts,
             Holder holder,
             SampledMargins margins,
             ConfirmedPositions confirmed,
@@ -84,6 +87,7 @@ public final class CloseReserves {
         this.clock = clock;
         this.accounts = accounts;
 
+        this.contracts = contracts;
         this.holder = holder;
         this.margins = margins;
         this.confirmed = confirmed;
@@ -227,15 +231,13 @@ public final class CloseReserves {
         }
         boolean isBust = DeskOrderIds.getKind(order.orderId) == Reason.TRADE_BUSTED;
         long fillId = isBust ? order.orderId : fill.tradeId();
+        long heldCents = isBust ? computeBustCost(order, fill) : 0;
         if (retainedCents > 0 && order.epoch == holder.getEpoch()) {
             changeReserve(account, /* frozenCents= */ 0, retainedCents);
-            confirmed.announceRetention(account, order.contract, fillId, retainedCents);
-        } else if (isBust && order.isOpening) {
-            // No freeze stands in for the margin of these lots while the shard has only their confirmation.
-            margins.sampleMarks();
-            long cents = MarginMath.multiplySaturated(
-                    fill.quantity(), margins.getRanges().getMaxMargin(order.contract));
-            confirmed.announceRetention(account, order.contract, fillId, capCents(cents));
+            heldCents += retainedCents;
+        }
+        if (heldCents > 0) {
+            confirmed.announceRetention(account, order.contract, fillId, heldCents);
         }
         if (reserve.hasConfirmedLots || account.holdsBothSides() || reserve.isActive()) {
             reserve.hasUnconfirmedLots = true;
@@ -386,6 +388,14 @@ public final class CloseReserves {
         Snapshots.readEach(input, () -> scheduleResize(accounts.getAccount(input.readInt())));
         scheduleDeadlineNs = input.readLong();
         exits.readSnapshot(input, accounts);
+    }
+
+    /** Returns the loss of a bust's lots, and their margin if they open. No freeze covers those while the shard has only the confirmation. */
+    private long computeBustCost(Order order, OrderFilledDecoder fill) {
+        margins.sampleMarks();
+        long lotCents = Math.max(0, contracts.computeLoss(order.contract, order.isBuy, fill.price()))
+                + (order.isOpening ? margins.getRanges().getMaxMargin(order.contract) : 0);
+        return capCents(MarginMath.multiplySaturated(fill.quantity(), lotCents));
     }
 
     private boolean canRemoveCredit(AccountState account, int contract) {

@@ -82,7 +82,8 @@ public final class ReserveReviews {
 
     public void onMarksChanged() {
         margins.onMarksChanged();
-        schedulePass(PASS_DELAY_NS);
+        // A mark that was long in transit has less time left.
+        schedulePass(Math.min(PASS_DELAY_NS, Math.max(EARLY_PASS_DELAY_NS, margins.getExpiryNs() - clock.getNowNs())));
     }
 
     /** A hedge is hidden for long only behind a stale engine. */
@@ -185,7 +186,7 @@ public final class ReserveReviews {
     }
 
     public long getNextDeadlineNs() {
-        return nextAccountIndex < 0 ? passTimeNs : 0;
+        return nextAccountIndex < 0 ? Math.min(passTimeNs, margins.getExpiryNs()) : 0;
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {

@@ -75,6 +75,11 @@ public final class MarkProbes {
                 && (areAllFreshAt(nowNs) || !probes.isStale(contract));
     }
 
+    /** Returns a log time before which the mark of {@code contract} reflects all trades. */
+    long getPollTimeNs(int contract) {
+        return probes.getPollTimeNs(contract);
+    }
+
     /** Returns whether a contract that is not current can become so for a request of {@code arrivalNs}, and then sends the probe for that. */
     boolean requestMarks(int contract, long arrivalNs) {
         int group = contracts.getEngineGroup(contract);

@@ -9,6 +9,7 @@ import io.tidemark.marks.PriceBounds;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.replication.entry.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -23,9 +24,12 @@ import org.agrona.DirectBuffer;
 public final class SampledMargins {
     private static final long INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** A mark binds within 2 s. The rest of that time is for the review of a reserve, its claim and its cancels. */
+    private static final long MAX_MARK_AGE_NS = TimeUnit.MILLISECONDS.toNanos(1_400);
+
     private final LogClock clock;
     private final Contracts contracts;
-    private final EngineChannels engines;
+    private final MarkProbes probes;
 
     private ReferenceData terms;
     private MarginRanges ranges;
@@ -46,10 +50,13 @@ public final class SampledMargins {
     private long periodicSampleNs;
     private long earliestSampleNs;
 
-    public SampledMargins(LogClock clock, Contracts contracts, EngineChannels engines, ReferenceData referenceData) {
+    /** When the first mark that was current at the latest sample becomes stale, unless a probe's response has renewed it. */
+    private long expiryNs = StateMachine.NO_DEADLINE;
+
+    public SampledMargins(LogClock clock, Contracts contracts, MarkProbes probes, ReferenceData referenceData) {
         this.clock = clock;
         this.contracts = contracts;
-        this.engines = engines;
+        this.probes = probes;
         createCalculators(referenceData);
         for (int contract = 0; contract < marks.length; contract++) {
             marks[contract] = contracts.getMark(contract);
@@ -68,7 +75,7 @@ public final class SampledMargins {
 
     /** Returns whether the mark of {@code contract} is current. */
     public boolean isCurrent(int contract) {
-        return engines.isResponsive(contract);
+        return probes.isCurrent(contract);
     }
 
     /** Returns whether the lot margin of {@code contract} is a range, because its mark is stale. */
@@ -102,6 +109,11 @@ public final class SampledMargins {
     /** Returns the number of contracts whose marks were stale at the latest sample. */
     public int getStaleCount() {
         return staleCount;
+    }
+
+    /** Returns when a sample is due even without an entry, because a mark may have become stale. */
+    public long getExpiryNs() {
+        return expiryNs;
     }
 
     /** Returns whether all marks are current, and neither a mark nor a margin rate has changed at or after {@code timeNs}. */
@@ -160,11 +172,14 @@ public final class SampledMargins {
     public void sampleMarks() {
         boolean hasChanged = false;
         staleCount = 0;
+        expiryNs = StateMachine.NO_DEADLINE;
         for (int contract = 0; contract < marks.length; contract++) {
             long mark = contracts.getMark(contract);
             changeTimeNs = mark == marks[contract] ? changeTimeNs : clock.getNowNs();
             marks[contract] = mark;
-            if (terms.isExpired(contract) || engines.isResponsive(contract)) {
+            long markExpiryNs = terms.isExpired(contract) ? StateMachine.NO_DEADLINE : computeExpiryNs(contract);
+            if (markExpiryNs > clock.getNowNs()) {
+                expiryNs = Math.min(expiryNs, markExpiryNs);
                 hasChanged |= ranges.setPrices(contract, mark, mark);
             } else {
                 staleCount++;
@@ -175,9 +190,9 @@ public final class SampledMargins {
             }
         }
         hasNewMarks = false;
-        periodicSampleNs = clock.getNowNs() + INTERVAL_NS;
+        periodicSampleNs = Math.min(expiryNs, clock.getNowNs() + INTERVAL_NS);
         if (hasChanged) {
-            earliestSampleNs = periodicSampleNs;
+            earliestSampleNs = clock.getNowNs() + INTERVAL_NS;
             updateCalculators();
             version++;
         }
@@ -187,7 +202,7 @@ public final class SampledMargins {
         ranges.writeTo(output);
         bounds.writeSnapshot(output);
         Snapshots.writeLongs(output, marks);
-        Snapshots.writeLongs(output, changeTimeNs, version, periodicSampleNs, earliestSampleNs);
+        Snapshots.writeLongs(output, changeTimeNs, version, periodicSampleNs, earliestSampleNs, expiryNs);
         output.writeInt(staleCount);
         output.writeBoolean(hasNewMarks);
     }
@@ -201,9 +216,14 @@ public final class SampledMargins {
         version = input.readLong();
         periodicSampleNs = input.readLong();
         earliestSampleNs = input.readLong();
+        expiryNs = input.readLong();
         staleCount = input.readInt();
         hasNewMarks = input.readBoolean();
         updateCalculators();
+    }
+
+    private long computeExpiryNs(int contract) {
+        return probes.isCurrent(contract) ? probes.getPollTimeNs(contract) + MAX_MARK_AGE_NS : Long.MIN_VALUE;
     }
 
     private void createCalculators(ReferenceData referenceData) {

@@ -16,6 +16,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway and its shard know different positions or marks of a hedge. X1 and Y trade on engine 0, and X2 and X3 on engine 1. */
 class ConfirmedPositionsTest {
@@ -126,6 +128,68 @@ class ConfirmedPositionsTest {
             assertThat(exchange.getLedger(0).getMark(Y)).isEqualTo(Prices.parse("130"));
 
             assertResponse(createClose(X2, Side.BUY, 1_000, "100"), Reason.INSUFFICIENT_FUNDS);
+        }
+
+        /** B900. The offset varies the time since the latest probe. */
+        @ParameterizedTest
+        @ValueSource(ints = {0, 100, 200, 300, 400})
+        void restingCloseEndsWithinTwoSecondsOfAMarkThatTheGatewayLacks(int offsetMs) {
+            sendRestingClose(offsetMs);
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+
+            assertCloseDoesNotFillAfterMark();
+        }
+
+        /** B900. The claim for the larger reserve times out. */
+        @ParameterizedTest
+        @ValueSource(ints = {0, 100, 200, 300, 400})
+        void restingCloseEndsWithinTwoSecondsWithoutAResponseOfTheShard(int offsetMs) {
+            sendRestingClose(offsetMs);
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+            exchange.getCluster().blockGroupLink(getMemberShardGroup(), 0);
+
+            assertCloseDoesNotFillAfterMark();
+        }
+
+        /** B901. */
+        @ParameterizedTest
+        @ValueSource(ints = {0, 700, 1_400, 2_100})
+        void restingCloseEndsWithinTwoSecondsOnAnUnreachableEngine(int markDelayMs) {
+            sendRestingClose(/* offsetMs= */ 0);
+            exchange.getCluster().blockGroupLink(0, getEngineGroup(1));
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
+            runForMs(markDelayMs);
+
+            assertCloseDoesNotFillAfterMark();
+        }
+
+        @ParameterizedTest
+        @ValueSource(ints = {0, 100, 200, 300, 400})
+        void failoverOfTheOtherLegsEngineCancelsNoClose(int offsetMs) {
+            var close = sendRestingClose(offsetMs);
+
+            exchange.getCluster().findLeader(getEngineGroup(0)).orElseThrow().crashProcess();
+            runForMs(3_000);
+
+            assertThat(describeEvents(close)).containsExactly("accepted 1000");
+        }
+
+        private SimulatedRequest.NewOrder sendRestingClose(int offsetMs) {
+            exchange.enableSnapshotChecks();
+            var close = createClose(X2, Side.BUY, 1_000, "100");
+            assertSucceeds(close);
+            runForMs(2_000 + offsetMs);
+            return close;
+        }
+
+        private void assertCloseDoesNotFillAfterMark() {
+            exchange.sendRequest(new SimulatedRequest.SetMark(Y, Prices.parse("130")));
+            runForMs(2_000);
+
+            var sell = createCounterOrder(X2, Side.SELL, 1_000, "100");
+            assertResponse(sell, Reason.NONE);
+            runForMs(20);
+            assertThat(describeEvents(sell)).containsExactly("accepted 1000");
         }
     }
 

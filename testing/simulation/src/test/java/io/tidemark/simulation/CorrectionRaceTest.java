@@ -147,6 +147,31 @@ class CorrectionRaceTest {
             healFaults();
             assertResponse(createOrder(2, X1, Side.BUY, Effect.OPEN, 50, "100"), Reason.NONE);
         }
+
+        /** B902. The busted trade has gained 2,500, which offsets the loss in Y. So only 2,750 are available after the bust. */
+        @Test
+        void confirmationThatOvertakesTheFillFreesNoGainOfTheBustedTrade() {
+            assertSucceeds(createCounterOrder(X2, Side.SELL, 50, "95"), createClose(X2, Side.BUY, 50, "95"));
+            assertSucceeds(new SimulatedRequest.SetMark(Y, Prices.parse("97.5")));
+            exchange.getCluster().blockGroupLink(getEngineGroup(1), getMemberShardGroup());
+            exchange.sendRequest(createCommand(new Command.BustTrade(
+                    /* tradeId= */ 2,
+                    /* tradingDay= */ 1,
+                    "X2",
+                    50,
+                    Prices.parse("95"),
+                    new Command.TradeSide("A0", Effect.CLOSE),
+                    new Command.TradeSide("A3", Effect.OPEN))));
+            runForMs(50);
+            assertThat(countFilledLots(0)).isEqualTo(100);
+
+            assertThat(exchange.executeRequest(createOrder(2, X1, Side.BUY, Effect.OPEN, 28, "100")))
+                    .isIn(Reason.INSUFFICIENT_FUNDS, Reason.CREDIT_UNAVAILABLE);
+
+            healFaults();
+            assertResponse(createOrder(2, X1, Side.BUY, Effect.OPEN, 28, "100"), Reason.INSUFFICIENT_FUNDS);
+            assertResponse(createOrder(2, X1, Side.BUY, Effect.OPEN, 27, "100"), Reason.NONE);
+        }
     }
 
     /** B803. One shard owns both the account's member and its new group. */

@@ -202,7 +202,7 @@ class ReserveInTransitTest {
     @Nested
     class PartialFillAtAStaleMark extends SecondShardTest {
         PartialFillAtAStaleMark() {
-            super("70000", positions -> positions.add(0, X1, 1_200, 0).add(0, X2, 0, 1_000));
+            super("90000", positions -> positions.add(0, X1, 1_200, 0).add(0, X2, 0, 1_000));
         }
 
         @ParameterizedTest
@@ -228,7 +228,7 @@ class ReserveInTransitTest {
     @Nested
     class PartialFillOfABalancedHedge extends SecondShardTest {
         PartialFillOfABalancedHedge() {
-            super("20000", positions -> positions.add(0, X1, 1_000, 0).add(0, X2, 0, 1_000));
+            super("26000", positions -> positions.add(0, X1, 1_000, 0).add(0, X2, 0, 1_000));
         }
 
         @ParameterizedTest
@@ -296,17 +296,23 @@ class ReserveInTransitTest {
             assertNoMarginCall();
         }
 
-        /** B673. */
+        /** B673. The gateway cancels the close, but cannot know whether it has filled. */
         @ParameterizedTest
         @ValueSource(booleans = {false, true})
         void holdOutlastsAFurtherDeficit(boolean isLinkBlocked) {
             runForMs(3_500);
+            long holdCents = exchange.getLedgerFunds(HEDGED_MEMBER).blocked();
             if (isLinkBlocked) {
                 exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
             }
             runForMs(3_500);
 
-            fillOrder(close, 500, "100");
+            assertThat(exchange.getLedgerFunds(HEDGED_MEMBER).blocked())
+                    .isPositive()
+                    .isGreaterThanOrEqualTo(holdCents);
+            if (!isLinkBlocked) {
+                fillOrder(close, 500, "100");
+            }
             spendFunds(1);
 
             assertNoMarginCall();

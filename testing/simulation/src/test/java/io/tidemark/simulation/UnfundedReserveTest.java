@@ -154,11 +154,11 @@ class UnfundedReserveTest {
             super("2300", positions -> positions.add(0, X1, 50, 0).add(0, X2, 0, 50));
         }
 
-        /** Each closed lot raises the requirement by its margin less one charge, which only a bisection proves. */
+        /** Each closed lot raises the requirement by its margin less one charge, and by more at the limits of X2. */
         @Test
-        void staleMarksCanLeaveATighterReserve() {
-            assertSucceeds(
-                    createCommand(new Command.SetCalendarCharge("P", 5_00)), createClose(X2, Side.BUY, 20, "100"));
+        void closeThatIsUnfundedAtTheLimitsIsCancelledOnAnUnreachableEngine() {
+            var close = createClose(X2, Side.BUY, 20, "100");
+            assertSucceeds(createCommand(new Command.SetCalendarCharge("P", 5_00)), close);
             assertFunds("2000", "250");
 
             exchange.getCluster().blockGroupLink(getEngineGroup(1), 0);
@@ -166,7 +166,8 @@ class UnfundedReserveTest {
             healFaults();
             runForMs(2_000);
 
-            assertFunds("1900", "250");
+            assertThat(describeEvents(close)).containsExactly("accepted 20", "cancelled 20 insufficient_funds");
+            assertFunds("0", "250");
         }
     }
 

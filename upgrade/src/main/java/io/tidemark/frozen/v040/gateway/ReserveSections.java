@@ -125,7 +125,8 @@ final class ReserveSections {
             output.writeLong(data.getContract(contract).upperLimit());
         }
         Snapshots.writeLongs(output, /* marks */ new long[data.getContractCount()]);
-        Snapshots.writeLongs(output, /* changeTimeNs, version, periodicSampleNs, earliestSampleNs */ new long[4]);
+        Snapshots.writeLongs(
+                output, /* changeTimeNs, version, periodicSampleNs, earliestSampleNs, expiryNs */ new long[5]);
         output.writeInt(/* staleCount */ 0);
         output.writeBoolean(/* hasNewMarks */ false);
     }
