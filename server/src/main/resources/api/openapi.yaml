@@ -265,6 +265,25 @@ paths:
                 properties: { rows: { items: { $ref: '#/components/schemas/SettledPosition' } } }
             text/csv: { schema: { type: string } }
         default: { $ref: '#/components/responses/Error' }
+  /members/{member}/order-history:
+    get:
+      operationId: readOrderHistory
+      summary: The recorded events of one order, rejects included
+      description: Status 503 from a node that has no order trail
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - { name: account, in: query, required: true, schema: { $ref: '#/components/schemas/Name' } }
+        - { name: order_id, in: query, required: true, schema: { type: integer, format: int64 } }
+        - { name: from, in: query, description: The first UTC date. By default six days before `to`, schema: { type: string, format: date } }
+        - { name: to, in: query, description: 'The last of at most 31 UTC dates. By default six days after `from`, or else today', schema: { type: string, format: date } }
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/OrderHistory' } }
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/deposits:
     post:
       operationId: depositFunds
@@ -341,6 +360,66 @@ paths:
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: '#/components/schemas/NewToken' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /account-limits:
+    get:
+      operationId: listAccountLimits
+      summary: The limits of all accounts, at both levels
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/AccountLimitPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: setAccountLimits
+      summary: Change the exchange's account limits, all or none
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountLimitUpdates' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/account-limits:
+    get:
+      operationId: listMemberAccountLimits
+      summary: The limits of a member's accounts, at both levels
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/cursor'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/AccountLimitPage' } }
+        default: { $ref: '#/components/responses/Error' }
+    post:
+      operationId: setMemberAccountLimits
+      summary: Change a member's own account limits, all or none
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountLimitUpdates' } } }
       responses:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
@@ -1101,6 +1180,54 @@ components:
         member: { type: [string, 'null'] }
         accounts: { type: [array, 'null'], items: { $ref: '#/components/schemas/Name' }, description: Null for all accounts }
         has_token: { type: boolean, description: False if a restore has brought back a user whose token was revoked }
+    AccountLimitValues:
+      description: An absent value is not set.
+      type: object
+      additionalProperties: false
+      properties:
+        credit: { $ref: '#/components/schemas/Money' }
+        max_order_quantity: { type: integer, format: int64 }
+        max_order_value: { $ref: '#/components/schemas/Money' }
+        max_long: { type: integer, format: int64, description: 'Weighted lots of a product, held or ordered' }
+        max_short: { type: integer, format: int64 }
+        close_only: { type: boolean }
+        products: { type: array, items: { $ref: '#/components/schemas/Name' }, description: The only products in which the account may open }
+    AccountLimitUpdates:
+      type: object
+      additionalProperties: false
+      required: [updates]
+      properties:
+        updates:
+          type: array
+          maxItems: 100000
+          items:
+            description: Keeps the limits that it neither sets nor removes.
+            type: object
+            additionalProperties: false
+            required: [account]
+            properties:
+              account: { $ref: '#/components/schemas/Name' }
+              product: { type: string, description: 'Omit it for each product without a value of its own. It has no effect on `credit` and `products`' }
+              set: { $ref: '#/components/schemas/AccountLimitValues' }
+              remove: { type: array, items: { type: string, enum: [credit, max_order_quantity, max_order_value, max_long, max_short, close_only, products] } }
+    AccountLimitPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [account, member, owner, product, limits]
+            properties:
+              account: { $ref: '#/components/schemas/Name' }
+              member: { $ref: '#/components/schemas/Name' }
+              owner: { type: [string, 'null'], description: "The member for its own limits, and null for the exchange's" }
+              product: { type: [string, 'null'] }
+              limits: { $ref: '#/components/schemas/AccountLimitValues' }
+        next_cursor: { type: [string, 'null'] }
     UserPage:
       type: object
       additionalProperties: false
@@ -1459,6 +1586,50 @@ components:
         long_lots: { type: integer, format: int64 }
         short_lots: { type: integer, format: int64 }
         settlement_price: { $ref: '#/components/schemas/Decimal' }
+    OrderHistory:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor, from, to, complete_until_us, gaps]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/TrailRow' } }
+        next_cursor: { type: [string, 'null'] }
+        from: { type: string, format: date }
+        to: { type: string, format: date }
+        complete_until_us: { type: integer, format: int64, description: Later events may not be recorded yet }
+        gaps: { type: array, items: { $ref: '#/components/schemas/TrailGap' } }
+    TrailRow:
+      type: object
+      additionalProperties: false
+      required: [time_us, gateway, member, account, order_id, sequence, user, type, contract, side, effect, time_in_force, quantity, price, amount, trade_id, reason]
+      properties:
+        time_us: { type: integer, format: int64 }
+        gateway: { type: integer }
+        member: { $ref: '#/components/schemas/Name' }
+        account: { $ref: '#/components/schemas/Name' }
+        order_id: { type: integer, format: int64 }
+        sequence: { type: integer, format: int64 }
+        user: { type: [string, 'null'] }
+        type: { type: [string, 'null'] }
+        contract: { type: [string, 'null'] }
+        side: { type: [string, 'null'] }
+        effect: { type: [string, 'null'] }
+        time_in_force: { type: [string, 'null'] }
+        quantity: { type: integer, format: int64 }
+        price: { type: [string, 'null'] }
+        amount: { $ref: '#/components/schemas/Money' }
+        trade_id: { type: [integer, 'null'], format: int64 }
+        reason: { type: [string, 'null'] }
+    TrailGap:
+      description: Events that a gateway no longer retained when the recorder asked for them
+      type: object
+      additionalProperties: false
+      required: [gateway, first_position, event_count, from_time_us, to_time_us]
+      properties:
+        gateway: { type: integer }
+        first_position: { type: integer, format: int64 }
+        event_count: { type: integer, format: int64 }
+        from_time_us: { type: integer, format: int64 }
+        to_time_us: { type: integer, format: int64 }
     StatementPage:
       type: object
       additionalProperties: false

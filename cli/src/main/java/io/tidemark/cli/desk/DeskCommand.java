@@ -2,8 +2,10 @@ package io.tidemark.cli.desk;
 
 import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
+import io.tidemark.cli.desk.limits.AccountLimitCommands;
 import io.tidemark.cli.desk.user.MemberTokenCommand;
 import io.tidemark.cli.desk.user.UserCommands;
+import io.tidemark.cli.trail.OrderHistoryCommand;
 import picocli.CommandLine.Command;
 
 /** The parent of the risk desk's commands. */
@@ -20,6 +22,8 @@ import picocli.CommandLine.Command;
             ControlCommands.SetMarginRate.class,
             ControlCommands.SetPositionLimit.class,
             ControlCommands.SetMaxOrderSize.class,
+            AccountLimitCommands.SetAccountLimit.class,
+            AccountLimitCommands.ImportAccountLimits.class,
             ListingCommands.SetPriceLimits.class,
             ListingCommands.Halt.class,
             ListingCommands.Resume.class,
@@ -49,6 +53,7 @@ import picocli.CommandLine.Command;
             SettlementCommands.Settle.class,
             SettlementCommands.ReleaseGains.class,
             SettlementCommands.PrintStatements.class,
+            OrderHistoryCommand.class,
             ArchiveCommand.ListFills.class,
             ArchiveCommand.ListTransfers.class,
             ArchiveCommand.ListAccountProfits.class,
@@ -59,6 +64,7 @@ import picocli.CommandLine.Command;
             ReportCommands.ListPositions.class,
             ReportCommands.ListOrders.class,
             ReportCommands.ListLimits.class,
+            AccountLimitCommands.ListAccountLimits.class,
             ReportCommands.ListKillSwitches.class,
             ReportCommands.ListProducts.class,
             ReportCommands.ListContracts.class,

@@ -47,9 +47,11 @@ public final class ApiRouter {
         var api = new ApiRouter(router, context, replicaAddress);
         QueryRoutes.addRoutes(api);
         ArchiveRoutes.addRoutes(api);
+        TrailRoutes.addRoutes(api, context.sessions.getTopology());
         ChangeRoutes.addRoutes(api);
         ListingRoutes.addRoutes(api);
         MarkRoutes.addRoutes(api);
+        LimitRoutes.addRoutes(api);
         SpreadRoutes.addRoutes(api);
         CorrectionRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);

@@ -37,6 +37,7 @@ public final class SettingsSection {
             }
         }
         writeUsers(settings.getTokenRegistry(), settings.getReferenceData(), output);
+        output.writeInt(/* accountLimits */ 0);
         List<?> pendingUpdates = getField(settings, "pendingUpdates", List.class);
         Snapshots.writeEach(output, pendingUpdates, update -> ((ReferenceUpdate) update).writeTo(output));
     }
@@ -60,5 +61,6 @@ public final class SettingsSection {
         Snapshots.writeEach(output, revokedHashes, output::writeUTF);
         output.writeInt(/* lastNumbersByMember */ 0);
         output.writeInt(UserStore.NOT_IMPORTED);
+        output.writeInt(/* removedNames */ 0);
     }
 }
