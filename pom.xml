@@ -23,6 +23,7 @@
     <module>upgrade</module>
     <module>client</module>
     <module>server</module>
+    <module>recovery</module>
     <module>testing/workload</module>
     <module>audit</module>
     <module>testing/simulation</module>

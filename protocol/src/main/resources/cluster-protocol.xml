@@ -822,6 +822,11 @@
     <field name="gateway" id="5" type="int32"/>
   </sbe:message>
 
+  <!-- The first command of the entry with which "cluster recover" ends each group's checkpoint. -->
+  <sbe:message name="BeginRecovery" id="870" sinceVersion="5">
+    <field name="skippedNumberCount" id="1" type="int64" description="Exceeds the event positions, sequence numbers and trades of the lost interval"/>
+  </sbe:message>
+
   <!-- A command in an engine's log: no replica of the gateway responds to the engine's leader. -->
   <sbe:message name="GatewayLost" id="211" sinceVersion="2">
     <field name="gateway" id="1" type="int32"/>

@@ -18,17 +18,14 @@ import io.tidemark.replication.entry.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.replication.io.ReplicaIds;
-import io.tidemark.replication.log.store.WalRecovery;
-import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.directory.ReplicaDisks;
 import io.tidemark.workload.history.History;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,7 +63,7 @@ public final class ClusterAudit {
     public static AuditReport runWithHistory(Topology topology, @Nullable History history)
             throws IOException, InterruptedException {
         Thread.sleep(COMMIT_VISIBILITY_DELAY_MS);
-        Map<Integer, Disk> disksByNode = openDisks(topology);
+        Map<Integer, Disk> disksByNode = ReplicaDisks.openDisks(topology);
         IntFunction<Optional<Disk>> disks = node -> Optional.ofNullable(disksByNode.get(node));
         IntFunction<Optional<Disk>> archiveDisks = node -> disks.apply(node)
                 .map(disk -> new FileDisk(topology.nodes().get(node).getArchiveDirectory(), () -> {}));
@@ -216,23 +213,5 @@ public final class ClusterAudit {
 
     private static @Nullable History openHistory(@Nullable Path file) {
         return file == null ? null : History.fromFile(file);
-    }
-
-    /** The latest entries of a process that is running or was killed are only in its write-ahead log. */
-    private static Map<Integer, Disk> openDisks(Topology topology) throws IOException {
-        Map<Integer, Disk> disks = new HashMap<>();
-        for (ProcessConfig process : topology.processes()) {
-            Map<Integer, Disk> replicaDisks = new HashMap<>();
-            for (ReplicaDefinition replica : topology.listReplicas(process)) {
-                openDisk(replica.dataDirectory()).ifPresent(disk -> replicaDisks.put(replica.id(), disk));
-            }
-            Optional<Disk> logDisk = openDisk(process.dataDirectory());
-            disks.putAll(logDisk.isPresent() ? WalRecovery.overlayLog(logDisk.get(), replicaDisks) : replicaDisks);
-        }
-        return disks;
-    }
-
-    private static Optional<Disk> openDisk(Path directory) {
-        return Files.isDirectory(directory) ? Optional.of(new FileDisk(directory, () -> {})) : Optional.empty();
     }
 }

@@ -49,6 +49,7 @@ import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
+import io.tidemark.protocol.wire.BeginRecoveryDecoder;
 import io.tidemark.protocol.wire.CancelAllDecoder;
 import io.tidemark.protocol.wire.CancelNoticeAckDecoder;
 import io.tidemark.protocol.wire.ChangeEndDecoder;
@@ -317,6 +318,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case OrderCapacityDecoder.TEMPLATE_ID ->
                 orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)
                         .maxOrderCount());
+            case BeginRecoveryDecoder.TEMPLATE_ID ->
+                matcher.skipTradeIds(Messages.wrapDecoder(new BeginRecoveryDecoder(), buffer, offset)
+                        .skippedNumberCount());
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
             default -> requests.onCommand(buffer, offset, length);

@@ -5,6 +5,7 @@ import static io.tidemark.protocol.Messages.wrapDecoder;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
+import io.tidemark.protocol.wire.BeginRecoveryDecoder;
 import io.tidemark.protocol.wire.ClientConnectedDecoder;
 import io.tidemark.protocol.wire.ClientDisconnectedDecoder;
 import io.tidemark.protocol.wire.FixDisconnectDecoder;
@@ -35,6 +36,12 @@ final class SessionCommands {
                 OrderCapacityDecoder capacity = wrapDecoder(new OrderCapacityDecoder(), buffer, offset);
                 core.orders.setCapacity(capacity.maxOrderCount());
                 path.fixAcceptor.setRetention(capacity.fixIdPercent(), capacity.fixFillPercent());
+            }
+            case BeginRecoveryDecoder.TEMPLATE_ID -> {
+                long skippedCount =
+                        wrapDecoder(new BeginRecoveryDecoder(), buffer, offset).skippedNumberCount();
+                core.counters.eventCount += skippedCount;
+                core.accounts.getAccounts().forEach(account -> account.lastSequence += skippedCount);
             }
             case AdmissionVerdictDecoder.TEMPLATE_ID -> path.shedder.onVerdict(wrapDecoder(verdict, buffer, offset));
             case FixInputDecoder.TEMPLATE_ID -> {

@@ -60,6 +60,7 @@ import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.ArchiveCheckpointDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
+import io.tidemark.protocol.wire.BeginRecoveryDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.CorrectionEndDecoder;
 import io.tidemark.protocol.wire.CorrectionResultDecoder;
@@ -241,6 +242,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 authority.onCommand(Messages.wrapDecoder(new LoggedCommandDecoder(), buffer, offset));
             case ArchiveCheckpointDecoder.TEMPLATE_ID ->
                 getArchive().applyCheckpoint(Messages.wrapDecoder(new ArchiveCheckpointDecoder(), buffer, offset));
+            case BeginRecoveryDecoder.TEMPLATE_ID -> {
+                transfers.suspendWithdrawals();
+                if (shard.index == LedgerRequest.AUTHORITY_SHARD) {
+                    leases.fenceActiveGateways();
+                }
+            }
             case LoggedCommandPartDecoder.TEMPLATE_ID ->
                 assembler
                         .addPart(Messages.wrapDecoder(new LoggedCommandPartDecoder(), buffer, offset))

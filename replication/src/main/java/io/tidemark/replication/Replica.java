@@ -11,6 +11,7 @@ import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.replication.io.Network;
 import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.replication.log.CommittedRecords;
 import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.log.Outage;
 import io.tidemark.replication.log.ReplicatedLog;
@@ -273,6 +274,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     /** See {@link ReplicatedLog#getCommitLatencyNs}. */
     public long getCommitLatencyNs() {
         return log.getCommitLatencyNs();
+    }
+
+    /** See {@link ReplicatedLog#openCommittedRecords}. */
+    public CommittedRecords openCommittedRecords() {
+        return log.openCommittedRecords();
     }
 
     public long getAppliedIndex() {

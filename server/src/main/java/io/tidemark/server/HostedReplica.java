@@ -20,6 +20,7 @@ import io.tidemark.server.api.ApiRouter;
 import io.tidemark.server.api.StaticFiles;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.export.ExportRoutes;
 import io.tidemark.server.fix.FixListener;
 import io.tidemark.server.http.HttpException;
 import io.tidemark.server.http.HttpListener;
@@ -256,6 +257,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
                 process.apiContext(),
                 config.address(),
                 user -> caller.readOnLoop(new ScopedRequests(service, user)::describeUser));
+        new ExportRoutes(caller, service, settings.topology().clusterId(), config).addRoutes(router);
         StaticFiles.addRoutes(router);
         return router;
     }

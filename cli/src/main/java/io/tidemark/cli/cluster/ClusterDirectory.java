@@ -6,6 +6,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.recovery.directory.OutputDirectory;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.config.ClusterFiles;
@@ -40,7 +41,9 @@ public record ClusterDirectory(Path path, Topology topology) {
         return open(path);
     }
 
+    /** Refuses a directory that an interrupted recovery has left. */
     public static boolean isInitialized(Path path) {
+        OutputDirectory.checkIsComplete(path);
         return Files.exists(path.resolve(ClusterFiles.TOPOLOGY_FILE));
     }
 

@@ -3,8 +3,11 @@ package io.tidemark.cli.cluster;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.recovery.directory.Directories;
+import io.tidemark.server.access.RevocationFile;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.ProcessConfig;
+import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -116,6 +119,31 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
         }
     }
 
+    /** Adds the replicas' files of a recovered cluster to its bundles. They are hard links to files that no node modifies. */
+    public static void linkReplicaFiles(ClusterDirectory cluster) throws IOException {
+        for (ReplicaDefinition replica : cluster.topology().nodes()) {
+            Path bundle = cluster.path()
+                    .resolve(HOSTS_DIRECTORY)
+                    .resolve(replica.address().host());
+            for (Path file : Directories.listTree(replica.dataDirectory())) {
+                if (Files.isRegularFile(file)) {
+                    Path link = bundle.resolve(cluster.path().relativize(file));
+                    Directories.createDisk(link.getParent());
+                    Files.createLink(link, file);
+                }
+            }
+        }
+    }
+
+    /** Returns the instructions for the operator. */
+    public String describeInstallation(Path clusterDirectory) {
+        return """
+                Copy %s/HOST/ to %s/ on each host, and run there:
+                  chown -R %s %2$s
+                  cp %2$s/systemd/* /etc/systemd/system/ && systemctl enable --now tidemark.target
+                """.formatted(clusterDirectory.resolve(HOSTS_DIRECTORY), stateDirectory, user);
+    }
+
     private static List<Path> listServiceUnits(Path directory) throws IOException {
         try (Stream<Path> files = Files.walk(directory)) {
             return files.filter(file -> file.getFileName().toString().matches("tidemark-.*[.]service"))
@@ -128,6 +156,10 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
         Topology topology = cluster.topology();
         List<Path> files = new ArrayList<>(
                 List.of(cluster.getTopologyFile(), topology.exchangeFile(), topology.nodeCredentialsFile()));
+        Path revocationFile = topology.nodeCredentialsFile().resolveSibling(RevocationFile.FILE_NAME);
+        if (Files.exists(revocationFile)) {
+            files.add(revocationFile);
+        }
         Path tlsDirectory = topology.tlsDirectory();
         if (tlsDirectory != null) {
             files.add(ClusterFiles.getAuthorityFile(tlsDirectory));

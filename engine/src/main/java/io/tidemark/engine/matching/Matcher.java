@@ -122,6 +122,10 @@ public final class Matcher {
         return tradeCount;
     }
 
+    public void skipTradeIds(long skippedCount) {
+        tradeCount += skippedCount;
+    }
+
     public void placeOrder(BookOrder order) {
         if (order.isDeskOrder() && deskOrders.tryKeepOrder(order)) {
             return;

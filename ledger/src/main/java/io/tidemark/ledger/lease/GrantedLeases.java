@@ -196,6 +196,15 @@ public final class GrantedLeases {
         }
     }
 
+    /** On shard 0 this cancels every order, because no order rests in an epoch that shard 0 has not leased. */
+    public void fenceActiveGateways() {
+        for (GatewayState gateway : gateways) {
+            if (isActive(gateway)) {
+                fenceEpoch(gateway, gateway.getLiveEpoch(), /* isTimeout= */ false);
+            }
+        }
+    }
+
     public void endEntry() {
         for (GatewayState gateway : gateways) {
             // A gateway that can send but not receive cannot use or return its credit, so it counts as silent.

@@ -49,6 +49,7 @@ public final class Transfers {
     private final Map<Integer, Deque<Withdrawal>> withdrawalsByMember = new TreeMap<>();
 
     private Consumer<TransferRequest> appliedListener = transfer -> {};
+    private boolean areWithdrawalsSuspended;
 
     public Transfers(
             Shard shard,
@@ -89,7 +90,18 @@ public final class Transfers {
         }
     }
 
+    /**
+     * Refuses withdrawals until an entry ends without a halt of the market. The undecided ones may have been paid after the checkpoint of a
+     * recovery, so they are dropped. Neither uses up its id, under which the desk can enter it again.
+     */
+    public void suspendWithdrawals() {
+        areWithdrawalsSuspended = true;
+        withdrawalsByMember.keySet().forEach(member -> monitor.setWithdrawalHold(members.getMember(member), 0));
+        withdrawalsByMember.clear();
+    }
+
     public void advanceWithdrawals() {
+        areWithdrawalsSuspended &= shard.getReferenceData().isMarketHalted();
         if (withdrawalsByMember.isEmpty()) {
             return;
         }
@@ -132,6 +144,7 @@ public final class Transfers {
                 output,
                 withdrawalsByMember.values().stream().flatMap(Deque::stream).toList(),
                 withdrawal -> withdrawal.writeSnapshot(output));
+        output.writeBoolean(areWithdrawalsSuspended);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -140,6 +153,7 @@ public final class Transfers {
             Withdrawal withdrawal = Withdrawal.readSnapshot(input);
             getQueue(withdrawal.request.member()).addLast(withdrawal);
         });
+        areWithdrawalsSuspended = input.readBoolean();
     }
 
     /** Returns false for a new id. A retry gets the original's result, now or when that is decided. */
@@ -168,6 +182,8 @@ public final class Transfers {
             boolean isInRange = member.getCash() + request.amount() <= Money.MAX_CENTS
                     && member.deposits + request.amount() < WideSum.MAX_RESULT;
             finishTransfer(member, request, actor, isInRange ? Reason.NONE : Reason.INVALID_AMOUNT);
+        } else if (areWithdrawalsSuspended) {
+            sendResult(request, Reason.HALTED);
         } else if (getQueue(member.index).size() == MAX_QUEUED_WITHDRAWALS) {
             finishTransfer(member, request, actor, Reason.OVERLOADED);
         } else {

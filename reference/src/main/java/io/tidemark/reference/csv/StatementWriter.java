@@ -59,7 +59,7 @@ public final class StatementWriter {
         }
     }
 
-    static String escapeName(String name) {
+    public static String escapeName(String name) {
         return CONVERTED_NAME.matcher(name).matches() ? "'" + name : name;
     }
 

@@ -1,6 +1,7 @@
 package io.tidemark.replication.channel;
 
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.replication.channel.packet.ChannelBuffer;
 import io.tidemark.replication.log.LostEntriesException;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -8,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** The replicated half of one group's channels. It changes only while an entry is applied. */
 public final class ChannelState implements Outbox {
@@ -96,6 +98,16 @@ public final class ChannelState implements Outbox {
     /** Returns the length of the unacknowledged messages to all groups. */
     public long getBacklogBytes() {
         return Arrays.stream(backlogs).mapToLong(Backlog::getLength).sum();
+    }
+
+    /**
+     * Returns a view of the unacknowledged stream to {@code group} from {@code position} on. A long backlog takes several calls. The
+     * view is valid until the next entry is applied.
+     */
+    public DirectBuffer readSentFrames(int group, long position) {
+        ChannelBuffer segment = backlogs[group].getSegment(position);
+        return new UnsafeBuffer(segment.getBuffer().byteArray(), segment.getOffset(position), (int)
+                (segment.getEndPosition() - position));
     }
 
     /** Returns the length of the stream applied from {@code group}. */

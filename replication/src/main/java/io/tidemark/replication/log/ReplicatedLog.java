@@ -91,6 +91,9 @@ public interface ReplicatedLog extends Network.Listener {
 
     long getCommitIndex();
 
+    /** Opens a reader for a backup or a standby. It needs no closing. */
+    CommittedRecords openCommittedRecords();
+
     /** Returns a leader's smoothed time from an append to its commit, or 0. */
     long getCommitLatencyNs();
 

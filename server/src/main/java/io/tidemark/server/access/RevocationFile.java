@@ -9,11 +9,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -40,11 +42,17 @@ public final class RevocationFile {
     public RevocationFile(Path credentialsFile, Executor executor) throws IOException {
         file = credentialsFile.resolveSibling(FILE_NAME);
         this.executor = executor;
-        if (Files.exists(file)) {
-            LINE.matcher(Files.readString(file, ISO_8859_1)).results().forEach(line -> hashes.add(line.group()));
-        } else {
+        hashes.addAll(readHashes(credentialsFile));
+        if (!Files.exists(file)) {
             executor.execute(() -> appendText(""));
         }
+    }
+
+    /** Returns the hashes in the file beside {@code credentialsFile}, if there is one. */
+    public static List<String> readHashes(Path credentialsFile) throws IOException {
+        Path file = credentialsFile.resolveSibling(FILE_NAME);
+        String text = Files.exists(file) ? Files.readString(file, ISO_8859_1) : "";
+        return LINE.matcher(text).results().map(MatchResult::group).toList();
     }
 
     boolean containsHash(String hash) {

@@ -63,7 +63,7 @@ public final class SegmentFile implements Closeable {
     }
 
     /** Returns the numbers of the segments that have a file, in ascending order. */
-    static List<Integer> listNumbers(Disk disk) throws IOException {
+    public static List<Integer> listNumbers(Disk disk) throws IOException {
         return disk.listFiles().stream()
                 .filter(NAME_FORMAT.asMatchPredicate())
                 .map(name -> Integer.valueOf(name.substring(NAME_PREFIX.length())))
@@ -71,7 +71,7 @@ public final class SegmentFile implements Closeable {
     }
 
     /** Returns the content of the segment's file. */
-    static byte[] encodeSegment(ArchiveSegment segment) throws IOException {
+    public static byte[] encodeSegment(ArchiveSegment segment) throws IOException {
         var indexBytes = new ByteArrayOutputStream();
         var index = new DataOutputStream(indexBytes);
         index.writeLong(segment.computeFingerprint());
@@ -132,7 +132,7 @@ public final class SegmentFile implements Closeable {
     }
 
     /** Checks every block, and returns the length of the file. */
-    long verifyBlocks() throws IOException {
+    public long verifyBlocks() throws IOException {
         for (int blockIndex = 0; blockIndex < blockPositions.length; blockIndex++) {
             Block block = getBlock(blockIndex);
             readChecked(block.position(), block.length(), block.checksum());

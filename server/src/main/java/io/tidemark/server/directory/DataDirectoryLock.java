@@ -72,6 +72,26 @@ public final class DataDirectoryLock implements AutoCloseable {
         }
     }
 
+    /** Refuses a directory that a process has locked, or that records another owner than this replica. Changes nothing. */
+    public static void checkIsStoppedReplica(Path directory, String replicaName, long clusterId) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            return;
+        }
+        try (FileChannel lockChannel = FileChannel.open(file, READ)) {
+            if (lockChannel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) == null) {
+                throw new InvalidInputException(directory + " is in use by a running node; stop all nodes first");
+            }
+            String content = new String(Channels.newInputStream(lockChannel).readNBytes(MAX_FILE_LENGTH), ISO_8859_1);
+            String owner = content.lines().skip(1).findFirst().orElse("");
+            String expectedPrefix =
+                    "node " + replicaName + " of cluster " + HexFormat.of().toHexDigits(clusterId);
+            if (content.equals(formatRecord(owner)) && !owner.startsWith(expectedPrefix)) {
+                throw new InvalidInputException(file + " shows the data of " + owner + "; expected " + expectedPrefix);
+            }
+        }
+    }
+
     /** Returns {@code owner}, one line of text, behind a line with its checksum. */
     public static String formatRecord(String owner) {
         CRC32C checksum = new CRC32C();

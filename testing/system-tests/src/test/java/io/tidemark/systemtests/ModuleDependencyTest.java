@@ -61,9 +61,10 @@ class ModuleDependencyTest {
             frozen      | frozen
             client      | protocol
             server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client
+            recovery    | protocol reference margin escrow replication gateway engine ledger upgrade client server
             workload    | protocol reference margin client
             audit       | protocol reference margin marks escrow replication gateway engine ledger upgrade client server workload
-            simulation  | protocol reference margin marks escrow replication gateway engine ledger client server workload audit
+            simulation  | protocol reference margin marks escrow replication gateway engine ledger client server recovery workload audit
             """)
     void moduleDependsOnlyOnTheModulesBelowIt(String module, String allowedModules) {
         noClasses()

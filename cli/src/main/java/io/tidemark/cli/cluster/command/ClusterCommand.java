@@ -4,12 +4,14 @@ import picocli.CommandLine.Command;
 
 @Command(
         name = "cluster",
-        description = "Start, inspect and stop a cluster, or prepare one for several hosts.",
+        description = "Start, inspect, stop, back up and recover a cluster, or prepare one for several hosts.",
         subcommands = {
             ClusterStartCommand.class,
             ClusterStatusCommand.class,
             ClusterStopCommand.class,
             ClusterPlaceCommand.class,
-            ClusterInitCommand.class
+            ClusterInitCommand.class,
+            ClusterBackupCommand.class,
+            ClusterRecoverCommand.class
         })
 public final class ClusterCommand {}

@@ -44,22 +44,8 @@ final class ClusterInitCommand implements Callable<Integer> {
     @Option(names = "--no-tls", description = "Send tokens and orders unencrypted.")
     boolean omitsTls;
 
-    @Option(
-            names = "--install-directory",
-            paramLabel = "DIR",
-            defaultValue = "/opt/tidemark",
-            description = "Where each host has the unpacked archive.")
-    Path installDirectory;
-
-    @Option(
-            names = "--state-directory",
-            paramLabel = "DIR",
-            defaultValue = "/var/lib/tidemark",
-            description = "Where each host has its configuration and data.")
-    Path stateDirectory;
-
-    @Option(names = "--user", paramLabel = "NAME", description = "The account that runs the nodes.")
-    String user = "tidemark";
+    @Mixin
+    BundleOptions bundleOptions;
 
     @Override
     public Integer call() throws IOException {
@@ -67,7 +53,7 @@ final class ClusterInitCommand implements Callable<Integer> {
             throw new InvalidInputException("--hosts has " + hosts.size() + " entries, but the "
                     + ReplicaIds.REPLICA_COUNT + " replicas of a group need a host each");
         }
-        var bundles = new HostBundles(installDirectory, stateDirectory, user);
+        HostBundles bundles = bundleOptions.createBundles();
         Exchange exchange = OpeningExchange.readDirectory(
                 exchangeDirectory, spec.commandLine().getErr());
         var cluster =
@@ -76,16 +62,10 @@ final class ClusterInitCommand implements Callable<Integer> {
         spec.commandLine()
                 .getOut()
                 .printf(
-                        """
-                Wrote %d nodes for %d hosts. Copy %s/HOST/ to %s/ on each host, and run there:
-                  chown -R %s %4$s
-                  cp %4$s/systemd/* /etc/systemd/system/ && systemctl enable --now tidemark.target
-                """,
+                        "Wrote %d nodes for %d hosts. %s",
                         cluster.topology().processes().size(),
                         hosts.size(),
-                        access.dataDirectory.resolve(HostBundles.HOSTS_DIRECTORY),
-                        stateDirectory,
-                        user);
+                        bundles.describeInstallation(access.dataDirectory));
         return ExitCode.OK;
     }
 }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.replication.log.CommittedRecords;
 import io.tidemark.replication.log.LogConfig;
 import io.tidemark.replication.log.NodeEnvironment;
 import io.tidemark.replication.log.Outage;
@@ -15,6 +16,7 @@ import io.tidemark.replication.log.raft.election.LossDetector;
 import io.tidemark.replication.log.raft.election.Recovery;
 import io.tidemark.replication.log.raft.history.HistoryRepair;
 import io.tidemark.replication.log.raft.history.HistorySource;
+import io.tidemark.replication.log.raft.history.LogExport;
 import io.tidemark.replication.log.raft.history.SnapshotTransfer;
 import io.tidemark.replication.log.raft.leader.Leader;
 import io.tidemark.replication.log.raft.leader.ReplicationStream;
@@ -231,6 +233,11 @@ public final class RaftLog implements ReplicatedLog {
     @Override
     public long getCommitIndex() {
         return context.getCommitIndex();
+    }
+
+    @Override
+    public CommittedRecords openCommittedRecords() {
+        return new LogExport(context);
     }
 
     @Override

@@ -27,6 +27,7 @@ final class TransfersSection {
                         .flatMap(queue -> ((Collection<?>) queue).stream())
                         .toList(),
                 withdrawal -> ((Withdrawal) withdrawal).writeSnapshot(output));
+        output.writeBoolean(false); // No recovery has suspended the withdrawals.
     }
 
     private static void writeHistory(TransferHistory history, DataOutput output) throws IOException {

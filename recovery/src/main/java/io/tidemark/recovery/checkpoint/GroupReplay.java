@@ -1,0 +1,142 @@
+package io.tidemark.recovery.checkpoint;
+
+import io.tidemark.gateway.lifecycle.GatewayListener;
+import io.tidemark.ledger.Ledger;
+import io.tidemark.ledger.archive.ArchiveSegment;
+import io.tidemark.ledger.archive.ArchiveState;
+import io.tidemark.replication.channel.ChannelState;
+import io.tidemark.replication.entry.ChannelRecords;
+import io.tidemark.replication.entry.ReplicatedState;
+import io.tidemark.replication.entry.StateMachine;
+import io.tidemark.replication.log.file.RecordBatch;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+
+/** One group's state, which advances only as far as the states of its peers have caused. One thread at a time may advance it. */
+final class GroupReplay {
+    final int group;
+    final StoredLog log;
+    final ReplicatedState<StateMachine> state;
+    /** The archive segments that the state has held. No disk may have the files of the latest ones. */
+    final Map<Integer, ArchiveSegment> archiveSegments = new HashMap<>();
+
+    GatewayListener eventListener = (position, member, buffer, offset, length) -> {};
+
+    private final CommittedLogReader reader;
+    private final ChannelRecords records = new ChannelRecords();
+    /** Whether {@link #records} stands at a record that a peer has not caused yet. */
+    private boolean isBlocked;
+
+    private long index;
+    private long wallTimeUs;
+
+    GroupReplay(int group, StoredLog log, CommittedLogReader reader, StateFactory factory) throws IOException {
+        this.group = group;
+        this.log = log;
+        this.reader = reader;
+        state = factory.createState(
+                group,
+                (position, member, buffer, offset, length) ->
+                        eventListener.onAccountEvent(position, member, buffer, offset, length));
+        reader.loadSnapshot(state::readSnapshot);
+        index = reader.getSnapshotIndex();
+        retainArchiveSegments();
+    }
+
+    long getSnapshotIndex() {
+        return reader.getSnapshotIndex();
+    }
+
+    /** Returns the last index that the state includes. */
+    long getIndex() {
+        return index;
+    }
+
+    /** Returns the leader's time at the last applied entry, or 0 if none has followed the snapshot. */
+    long getWallTimeUs() {
+        return wallTimeUs;
+    }
+
+    /** Returns the state machine for reads. That of an earlier release is copied. */
+    StateMachine readStateMachine() {
+        return state.isAwaitingUpgrade() ? state.copyPredecessor() : state.getStateMachine();
+    }
+
+    /** Applies entries until one needs more of a peer. Returns whether it has applied any. */
+    boolean applyCausedEntries(List<GroupReplay> peers) throws IOException {
+        for (boolean hasApplied = false; ; hasApplied = true) {
+            if (!isBlocked) {
+                if (!reader.nextEntry()) {
+                    index = reader.getCommitIndex();
+                    return hasApplied;
+                }
+                RecordBatch entry = reader.getEntry();
+                index = entry.getIndex() - 1;
+                records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+            }
+            while (isBlocked || records.moveToNext()) {
+                isBlocked = !peers.get(records.getPeerGroup()).hasCaused(group, records);
+                if (isBlocked) {
+                    return hasApplied;
+                }
+            }
+            applyEntry(reader.getEntry());
+            wallTimeUs = records.getWallTimeUs();
+            retainArchiveSegments();
+        }
+    }
+
+    /** Returns whether this state has a message or an acknowledgement that {@code peer} has not sent. Only a snapshot can. */
+    boolean isAheadOf(GroupReplay peer) {
+        ChannelState own = state.getChannels();
+        ChannelState other = peer.state.getChannels();
+        return own.getReceivedPosition(peer.group) > other.getSentPosition(group)
+                || own.getAcknowledgedPosition(peer.group) > other.getReceivedPosition(group);
+    }
+
+    synchronized void applyEntry(RecordBatch entry) {
+        state.applyEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        index = entry.getIndex();
+    }
+
+    /** Compares the content too: a group that has restarted without its last entries sends other messages at their positions. */
+    private synchronized boolean hasCaused(int receiver, ChannelRecords record) {
+        ChannelState channels = state.getChannels();
+        if (record.isAcknowledgement()) {
+            return record.getPosition() <= channels.getReceivedPosition(receiver);
+        }
+        DirectBuffer frames = record.getFrames();
+        long endPosition = record.getPosition() + frames.capacity();
+        if (endPosition > channels.getSentPosition(receiver)) {
+            return false;
+        }
+        // This group's snapshot may follow the acknowledgement of the messages.
+        long position = Math.max(record.getPosition(), channels.getAcknowledgedPosition(receiver));
+        while (position < endPosition) {
+            DirectBuffer sent = channels.readSentFrames(receiver, position);
+            int length = (int) Math.min(sent.capacity(), endPosition - position);
+            int offset = frames.wrapAdjustment() + (int) (position - record.getPosition());
+            int sentOffset = sent.wrapAdjustment();
+            if (!Arrays.equals(
+                    frames.byteArray(), offset, offset + length, sent.byteArray(), sentOffset, sentOffset + length)) {
+                return false;
+            }
+            position += length;
+        }
+        return true;
+    }
+
+    private void retainArchiveSegments() {
+        if (!state.isAwaitingUpgrade() && state.getStateMachine() instanceof Ledger ledger) {
+            ArchiveState archive = ledger.getArchive();
+            for (int number = archive.getStoredSegmentEnd(); number < archive.getSealedSegmentEnd(); number++) {
+                archiveSegments.put(number, archive.getSegment(number));
+            }
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** Backup, standby and recovery. See docs/recovery.md. */
+package io.tidemark.recovery;
