@@ -1,5 +1,6 @@
 package io.tidemark.cli;
 
+import io.tidemark.server.export.PrimaryGuard;
 import io.tidemark.cli.warmup.HeapWarmUp;
 import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -51,12 +52,13 @@ final class NodeCommand implements Callable<Integer> {
     private @Nullable String lostNodeName;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Topology topology = Topology.read(topologyFile);
         ProcessConfig config = topology.getProcess(nodeName);
         Map<Integer, Integer> lostReplicas = findLostReplicas(topology, config);
         FileDescriptorBudget.checkLimit(topology, config, FileDescriptorBudget.readLimit());
         WarmUp.warmUpProcess(topology, config);
+        PrimaryGuard.awaitConfirmation(topology);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
         try (Node node = new Node(topology, config, group -> lostReplicas.getOrDefault(group, LogConfig.NO_REPLICA))) {
             HeapWarmUp.prepareHeap(config.isShared());

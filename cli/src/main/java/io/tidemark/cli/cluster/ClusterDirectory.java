@@ -1,5 +1,6 @@
 package io.tidemark.cli.cluster;
 
+import io.tidemark.recovery.directory.CopyLayout;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.NodeProbe;
 import io.tidemark.protocol.GroupLayout;
@@ -41,9 +42,10 @@ public record ClusterDirectory(Path path, Topology topology) {
         return open(path);
     }
 
-    /** Refuses a directory that an interrupted recovery has left. */
+    /** Refuses a backup, a standby, and what an interrupted recovery has left. */
     public static boolean isInitialized(Path path) {
         OutputDirectory.checkIsComplete(path);
+        CopyLayout.checkIsNoCopy(path);
         return Files.exists(path.resolve(ClusterFiles.TOPOLOGY_FILE));
     }
 

@@ -133,6 +133,7 @@ final class ScratchCluster implements AutoCloseable {
                 planned.nodeCredentialsFile(),
                 planned.tlsDirectory(),
                 planned.tuning(),
+                /* standby= */ null,
                 /* file= */ null);
     }
 }

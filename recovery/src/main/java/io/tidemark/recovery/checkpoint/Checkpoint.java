@@ -1,5 +1,7 @@
 package io.tidemark.recovery.checkpoint;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.archive.ArchiveSegment;
 import io.tidemark.ledger.archive.ArchiveState;
@@ -67,7 +69,7 @@ public final class Checkpoint {
             boolean isConsistent = true;
             for (GroupReplay replay : groups) {
                 for (GroupReplay peer : groups) {
-                    if (replay.isAheadOf(peer)) {
+                    if (replay != peer && replay.isAheadOf(peer)) {
                         isConsistent = false;
                         maxSnapshotIndexes[replay.group] = replay.getSnapshotIndex() - 1;
                         problems[replay.group] = "the logs have no common checkpoint: the oldest snapshot in "
@@ -106,7 +108,7 @@ public final class Checkpoint {
 
     /** Returns the lowest number of an archive file that the shard {@code group} retains. */
     public int getFirstArchiveNumber(int group) {
-        ArchiveState archive = ((Ledger) groups.get(group).readStateMachine()).getArchive();
+        ArchiveState archive = getArchive(group);
         return archive.isStarted() ? archive.getFirstDay().firstSegment() : 0;
     }
 
@@ -120,7 +122,7 @@ public final class Checkpoint {
         GroupTasks.mapGroups(groups.size(), group -> {
             if (factory.layout().getRole(group) == Role.LEDGER) {
                 GroupReplay replay = groups.get(group);
-                ArchiveState archive = ((Ledger) replay.readStateMachine()).getArchive();
+                ArchiveState archive = getArchive(group);
                 for (int number = getFirstArchiveNumber(group); number < archive.getStoredSegmentEnd(); number++) {
                     ArchiveSegment segment = replay.archiveSegments.get(number);
                     sink.storeFile(
@@ -134,6 +136,26 @@ public final class Checkpoint {
             }
             return group;
         });
+    }
+
+    /** Like {@link #readArchives}, but reads no file. */
+    public void checkArchivesExist(IntFunction<List<Disk>> disks) throws IOException {
+        for (int group : factory.layout().listGroups(Role.LEDGER).toArray()) {
+            Set<Integer> numbers = new HashSet<>(groups.get(group).archiveSegments.keySet());
+            for (Disk disk : disks.apply(group)) {
+                numbers.addAll(SegmentFile.listNumbers(disk));
+            }
+            int endNumber = getArchive(group).getStoredSegmentEnd();
+            for (int number = getFirstArchiveNumber(group); number < endNumber; number++) {
+                if (!numbers.contains(number)) {
+                    throw new IOException(disks.apply(group) + " lacks " + SegmentFile.formatName(number));
+                }
+            }
+        }
+    }
+
+    private ArchiveState getArchive(int group) {
+        return ((Ledger) groups.get(group).readStateMachine()).getArchive();
     }
 
     private byte[] readArchiveFile(int group, List<Disk> disks, int number, long fingerprint) throws IOException {

@@ -80,7 +80,9 @@ final class GroupReplay {
                 records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
             }
             while (isBlocked || records.moveToNext()) {
-                isBlocked = !peers.get(records.getPeerGroup()).hasCaused(group, records);
+                // A group logs a message to itself together with its acknowledgement.
+                int peer = records.getPeerGroup();
+                isBlocked = peer != group && !peers.get(peer).hasCaused(group, records);
                 if (isBlocked) {
                     return hasApplied;
                 }

@@ -1,5 +1,7 @@
 package io.tidemark.recovery.directory;
 
+import io.tidemark.protocol.base.InvalidInputException;
+import java.nio.file.Files;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.recovery.checkpoint.StoredLog;
 import io.tidemark.replication.io.Disk;
@@ -17,6 +19,14 @@ public record CopyLayout(Path root, GroupLayout layout) {
     static final String GROUPS_DIRECTORY = "groups";
 
     private static final NumberedFiles LOG_NAMES = new NumberedFiles("log-");
+
+    /** Refuses a backup or a standby. Nodes would take it for a new cluster, because it has no replica's directory. */
+    public static void checkIsNoCopy(Path path) {
+        if (Files.isDirectory(path.resolve(GROUPS_DIRECTORY))) {
+            throw new InvalidInputException(
+                    path + " is a backup or a standby; 'tidemark cluster recover' makes a cluster of it");
+        }
+    }
 
     public Path getLogDirectory(int group, long snapshotIndex) {
         return getGroupDirectory(group).resolve(LOG_NAMES.formatName(snapshotIndex));

@@ -31,6 +31,11 @@ public final class Directories {
         }
     }
 
+    /** Also returns true for a missing directory, and for the root of an empty file system. */
+    public static boolean isEmpty(Path directory) throws IOException {
+        return listEntries(directory).stream().allMatch(entry -> entry.endsWith(OutputDirectory.FILE_SYSTEM_ENTRY));
+    }
+
     /** Returns {@code root} and everything below it, with each directory behind its entries. Follows no link. */
     public static List<Path> listTree(Path root) throws IOException {
         try (Stream<Path> paths = Files.walk(root)) {

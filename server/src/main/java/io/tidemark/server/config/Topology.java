@@ -1,5 +1,6 @@
 package io.tidemark.server.config;
 
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodes the replicas, indexed by id
  * @param tlsDirectory holds the certificates, or is null if TLS is off
+ * @param standby where the standby listens, or null if there is none
  * @param file the topology file, or null if the addresses are not those of a file
  */
 public record Topology(
@@ -38,6 +40,7 @@ public record Topology(
         Path nodeCredentialsFile,
         @Nullable Path tlsDirectory,
         Tuning tuning,
+        @Nullable Endpoint standby,
         @Nullable Path file) {
 
     public static Topology read(Path file) {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toUnmodifiableList;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import org.jspecify.annotations.Nullable;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
@@ -50,6 +51,7 @@ final class TopologyReader {
                 "node_credentials_file",
                 "tls",
                 "tls_directory",
+                "standby",
                 "tuning",
                 "nodes");
         GroupLayout layout = readLayout();
@@ -68,7 +70,16 @@ final class TopologyReader {
                 readPath(root, "node_credentials_file", ClusterFiles.NODE_CREDENTIALS_FILE),
                 usesTls ? readPath(root, "tls_directory", ClusterFiles.TLS_DIRECTORY) : null,
                 readTuning(),
+                readStandby(),
                 file);
+    }
+
+    private @Nullable Endpoint readStandby() {
+        if (!root.hasKey("standby")) {
+            return null;
+        }
+        String address = root.getString("standby");
+        return root.locateErrors(() -> Endpoint.parse(address));
     }
 
     private long readClusterId() {

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RestoreRequirement implements AutoCloseable {
     private static final String ADVICE = "No group accepts orders or transfers. "
-            + "Stop all nodes and restore the whole cluster from one backup: see \"Lost entries\" in docs/operations.md";
+            + "Stop all nodes and restore the whole cluster with 'tidemark cluster recover': see \"Lost entries\" in docs/operations.md";
 
     /** What the status of any node says. */
     public static final String STATUS = "A group has lost committed entries; the nodes' logs name it. " + ADVICE;

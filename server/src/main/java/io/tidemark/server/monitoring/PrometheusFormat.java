@@ -32,14 +32,14 @@ import java.util.List;
 import java.util.Map;
 
 /** Writes a node's metrics, and those of its JVM, in the Prometheus text format. */
-final class PrometheusFormat {
+public final class PrometheusFormat {
     private static final String PREFIX = "tidemark_";
     private static final String COUNTER_SUFFIX = "_total";
     private static final String MICROSECONDS_SUFFIX = "_microseconds";
 
     private PrometheusFormat() {}
 
-    static Response formatMetrics(NodeMetrics metrics) throws IOException {
+    public static Response formatMetrics(NodeMetrics metrics) throws IOException {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
         snapshots.metricSnapshot(InfoSnapshot.builder()
                 .name(PREFIX + "build")

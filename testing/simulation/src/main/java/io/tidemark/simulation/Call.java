@@ -43,6 +43,11 @@ public final class Call {
         responseTimeNs = timeNs;
     }
 
+    /** Returns the simulated time at which the client received the response. */
+    public long getResponseTimeNs() {
+        return responseTimeNs;
+    }
+
     @Override
     public String toString() {
         return request + ": " + (reason == null ? "unanswered" : reason);

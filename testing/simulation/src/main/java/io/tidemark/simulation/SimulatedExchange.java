@@ -2,6 +2,8 @@ package io.tidemark.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.tidemark.replication.log.store.CommittedLogReader;
+import java.io.IOException;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.engine.Engine;
 import io.tidemark.escrow.lender.Pool;
@@ -109,6 +111,15 @@ public final class SimulatedExchange {
                         .allMatch(gateway -> getGateway(gateway).isReady()));
         waitUntil("every group has a leader", () -> monitors.stream().allMatch(monitor -> monitor.getLastIndex() > 0));
         return this;
+    }
+
+    /** Continues from the snapshots that a recovery has written to the disks, with new clients. It must precede {@link #start}. */
+    public void adoptSnapshots() throws IOException {
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            new CommittedLogReader(cluster.getGroupNodes(group).get(0).getDisk())
+                    .loadSnapshot(monitors.get(group).getState()::readSnapshot);
+            sessions.get(group).ignoreEarlierClients();
+        }
     }
 
     /** Sets the archive settings of the nodes that start from now on. */

@@ -62,6 +62,7 @@ final class SimulatedSession implements OutputListener {
     private @Nullable OrderBacklog backlog;
 
     private long clientId;
+    private long minRequestId;
     private int appliedCount;
     private int arrivedCount;
     private int submittedCount;
@@ -128,6 +129,12 @@ final class SimulatedSession implements OutputListener {
                 submitRequests();
             }
         });
+    }
+
+    /** The state may still hold requests of the clients of a cluster from which this one was recovered. */
+    void ignoreEarlierClients() {
+        clientId += 1L << 31;
+        minRequestId = clientId;
     }
 
     /** Continues as another client, which does not own the earlier orders. Every request must have its response. */
@@ -214,6 +221,9 @@ final class SimulatedSession implements OutputListener {
 
     @Override
     public void onRequestResult(long clientId, long requestId, Reason reason) {
+        if (requestId < minRequestId) {
+            return;
+        }
         Call call = calls.get(Math.toIntExact(requestId - clientId));
         cluster.getScheduler().schedule(latencyNs, () -> respondToCall(call, reason));
     }

@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
             ClusterPlaceCommand.class,
             ClusterInitCommand.class,
             ClusterBackupCommand.class,
+ ClusterStandbyCommand.class,
             ClusterRecoverCommand.class
         })
 public final class ClusterCommand {}

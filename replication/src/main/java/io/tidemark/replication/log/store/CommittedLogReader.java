@@ -157,7 +157,8 @@ public final class CommittedLogReader {
     /** Scans backward to a gap or {@code minIndex}, finds the commit index, and returns the first index behind that. */
     private long verifySegments(long minIndex) throws IOException {
         List<Segment> segments = scanner.findSegmentsFrom(minIndex);
-        long firstIndex = minIndex;
+        // A recovered replica that has not started yet holds only a snapshot.
+        long firstIndex = segments.isEmpty() && findLatestSnapshotIndex() > 0 ? Math.max(minIndex, 2) : minIndex;
         for (int i = segments.size() - 1; i >= 0 && tryOpenSegment(segments.get(i)); i--) {
             while (scanner.nextRecord()) {
                 commitIndex = Math.max(commitIndex, getEntry().getCommitIndex());

@@ -32,6 +32,10 @@ public enum Property {
     EVENTS_IN_ORDER,
     /** A committed event does not wait for an engine that had no part in it. */
     EVENT_NEEDS_ONLY_ITS_ENGINE,
+    /** A cluster that restarts from a checkpoint delivers exactly the credit that was sent. */
+    CHECKPOINT_CONSERVES_CREDIT,
+    /** A checkpoint has everything that was committed when the copy of the logs started. */
+    CHECKPOINT_IS_RECENT,
     /** No leader lacks or replaces a committed entry of its group's log. */
     COMMITTED_ENTRY_SURVIVES,
     /** Three running replicas can elect a leader, and so can two that have excluded the third. */

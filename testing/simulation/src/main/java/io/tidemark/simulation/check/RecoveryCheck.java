@@ -64,6 +64,11 @@ public final class RecoveryCheck {
         for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
             verifyFunds(member, positions);
         }
+        verifyCreditIsUsable();
+    }
+
+    /** The checks that need nothing that the client has seen. No order may be live. */
+    public void verifyCreditIsUsable() {
         // Before the marks, whose correction could hide credit that a fault has left stuck.
         for (int member = 0; member < exchange.getReferenceData().getMemberCount(); member++) {
             LedgerFunds funds = exchange.getLedgerFunds(member);
@@ -111,6 +116,10 @@ public final class RecoveryCheck {
         }
         cancels.forEach(exchange::sendRequest);
         exchange.waitUntilQuiescent();
+        verifyNoOrderIsLive();
+    }
+
+    public void verifyNoOrderIsLive() {
         for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
             checkEqual(
                     "live order count of gateway " + gateway,

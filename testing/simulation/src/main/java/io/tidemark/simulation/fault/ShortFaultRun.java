@@ -2,6 +2,7 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidemark.simulation.siteloss.SiteLossCheck;
 import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedFault;
@@ -52,19 +53,26 @@ final class ShortFaultRun {
     void runFaults() {
 
         cluster.traceEvent("starting " + exchange.getLayout() + " with faults " + faults);
+        var siteLoss = new SiteLossCheck(exchange, cluster.calls);
+        int siteLossPhase = siteLoss.drawPhase(PHASE_COUNT);
         exchange.start();
         int maxFaultsPerPhase = faults.isEmpty() ? 0 : random.nextInt(1, 5);
         for (int phase = 0; phase < PHASE_COUNT; phase++) {
             if (random.nextInt(PHASE_COUNT) == 0) {
                 loseGateway();
             }
-            runPhase(
-                    cluster.drawDurationNs(Duration.ofMillis(1), Duration.ofSeconds(15)),
+            long durationNs = cluster.drawDurationNs(Duration.ofMillis(1), Duration.ofSeconds(15));
+            if (phase == siteLossPhase) {
+                siteLoss.scheduleCopies(durationNs);
+            }
+            runPhase(durationNs,
                     random.nextInt(maxFaultsPerPhase + 1));
         }
         cluster.traceEvent("ending all faults");
         injector.healFaults();
         cluster.verifyRecovery();
+        cluster.traceEvent("recovering a second cluster from copies of the disks");
+        cluster.addCount(siteLoss.verifyRecovery(), 1);
     }
 
     /** Brings a gateway back at about the time of its fence, which independent faults rarely do. */

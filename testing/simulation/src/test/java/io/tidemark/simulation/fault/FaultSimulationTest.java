@@ -27,6 +27,7 @@ class FaultSimulationTest {
                         "checks of settings during a fault",
                         "checks of withdrawals during a fault",
                         "stops after a broken link",
+                        "recoveries with lost fills",
                         "filled",
                         "replaced",
                         "withdraw",

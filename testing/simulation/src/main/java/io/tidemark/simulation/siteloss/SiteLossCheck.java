@@ -1,0 +1,167 @@
+package io.tidemark.simulation.siteloss;
+
+import io.tidemark.escrow.policy.OpeningAllocation;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.recovery.checkpoint.Checkpoint;
+import io.tidemark.recovery.checkpoint.StateFactory;
+import io.tidemark.recovery.checkpoint.StoredLog;
+import io.tidemark.replication.entry.PredecessorFactory;
+import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.log.store.CommittedLogReader;
+import io.tidemark.replication.simulated.Scheduler;
+import io.tidemark.replication.simulated.SimulatedDisk;
+import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.simulation.Call;
+import io.tidemark.simulation.SimulatedExchange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Copies one random replica of each group, each at another time and amid the faults, and recovers a cluster from the copies. That covers
+ * a backup, a standby and survivors alike. The first cluster does not notice.
+ */
+public final class SiteLossCheck {
+    /** One entry's commit, and what the clients had by then. */
+    private record Commit(int group, long index, int eventCount, long timeNs) {}
+
+    /** The state of all groups at one instant. */
+    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+    private record GlobalState(long[] indexes, int eventCount, long timeNs) {}
+
+    private final SimulatedExchange exchange;
+    private final GroupLayout layout;
+    private final List<Call> calls;
+    private final SplittableRandom random;
+    private final List<Commit> commits = new ArrayList<>();
+    private final Map<Integer, Disk> copiesByGroup = new TreeMap<>();
+
+    /** {@code exchange} must not have started. */
+    public SiteLossCheck(SimulatedExchange exchange, List<Call> calls) {
+        this.exchange = exchange;
+        this.calls = calls;
+        layout = exchange.getLayout();
+        random = new SplittableRandom(~exchange.getConfig().seed());
+        exchange.addCommitListener((group, buffer, offset, length) -> commits.add(new Commit(
+                group,
+                exchange.getAppliedIndex(group),
+                exchange.getEvents().size(),
+                getScheduler().nanoTime())));
+    }
+
+    /** Returns the phase of {@code phaseCount} in which to call {@link #scheduleCopies}. */
+    public int drawPhase(int phaseCount) {
+        return random.nextInt(phaseCount);
+    }
+
+    public void scheduleCopies(long durationNs) {
+        long startNs = random.nextLong(durationNs);
+        long spreadNs = 1 + (random.nextBoolean() ? 0 : random.nextLong(durationNs - startNs));
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            int copiedGroup = group;
+            List<? extends SimulatedNode<?>> nodes = exchange.getCluster().getGroupNodes(group);
+            SimulatedNode<?> node = nodes.get(random.nextInt(nodes.size()));
+            getScheduler()
+                    .schedule(
+                            startNs + random.nextLong(spreadNs),
+                            () -> copiesByGroup.put(copiedGroup, copyDisk(node.openLogView())));
+        }
+    }
+
+    /** Returns the outcome, for the counts of a sweep. */
+    public String verifyRecovery() {
+        long[] firstIndexes = new long[layout.getGroupCount()];
+        long[] lastIndexes = new long[layout.getGroupCount()];
+        for (int group = 0; group < lastIndexes.length; group++) {
+            try {
+                var reader = new CommittedLogReader(getCopy(group));
+                firstIndexes[group] = reader.getSnapshotIndex();
+                lastIndexes[group] = reader.getCommitIndex();
+            } catch (IOException damagedLog) {
+                return "site losses with a damaged survivor";
+            }
+        }
+        GlobalState instant = findLastInstant(lastIndexes);
+        Checkpoint checkpoint;
+        try {
+            checkpoint = Checkpoint.find(
+                    createFactory(), group -> List.of(new StoredLog(getCopy(group), /* isCommitted= */ false)));
+        } catch (IOException error) {
+            Invariant.check(
+                    IntStream.range(0, lastIndexes.length)
+                            .anyMatch(group -> lastIndexes[group] == 0 || instant.indexes[group] < firstIndexes[group]),
+                    "copies that share an instant have a checkpoint, but " + error.getMessage());
+            return "site losses without a checkpoint";
+        }
+        for (int group = 0; group < lastIndexes.length; group++) {
+            Invariant.check(
+                    checkpoint.getIndex(group) >= instant.indexes[group],
+                    "the checkpoint has every instant that all copies reach",
+                    checkpoint.getIndex(group),
+                    instant.indexes[group]);
+        }
+        try {
+            return new RecoveredExchangeCheck(exchange, calls, instant.eventCount, instant.timeNs)
+                    .verifyRecovery(checkpoint, this::getCopy);
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+    }
+
+    /** Returns the last instant at which no group had committed more than {@code lastIndexes}. */
+    private GlobalState findLastInstant(long[] lastIndexes) {
+        long[] indexes = new long[lastIndexes.length];
+        Commit last = new Commit(0, 0, 0, 0);
+        for (Commit commit : commits) {
+            if (commit.index > lastIndexes[commit.group]) {
+                break;
+            }
+            indexes[commit.group] = commit.index;
+            last = commit;
+        }
+        return new GlobalState(indexes, last.eventCount, last.timeNs);
+    }
+
+    private StateFactory createFactory() {
+        var policy = exchange.getConfig().policy();
+        return new StateFactory(
+                exchange.getOpeningBooks(),
+                layout,
+                new OpeningAllocation(exchange.getOpeningBooks(), layout, policy),
+                policy,
+                (group, listener) -> PredecessorFactory.NONE);
+    }
+
+    private Disk getCopy(int group) {
+        return Objects.requireNonNull(copiesByGroup.get(group));
+    }
+
+    private Disk copyDisk(Disk source) {
+        var copy = new SimulatedDisk(new Scheduler(), random.split());
+        try {
+            for (String name : source.listFiles()) {
+                try (DiskFile file = source.openReadOnlyFile(name)) {
+                    ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+                    file.read(0, content);
+                    RecoveredExchangeCheck.writeFile(copy, name, content.array());
+                }
+            }
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
+        }
+        return copy;
+    }
+
+    private Scheduler getScheduler() {
+        return exchange.getCluster().getScheduler();
+    }
+}
