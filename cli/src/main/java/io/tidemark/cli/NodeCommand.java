@@ -1,6 +1,5 @@
 package io.tidemark.cli;
 
-import io.tidemark.server.export.PrimaryGuard;
 import io.tidemark.cli.warmup.HeapWarmUp;
 import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -11,6 +10,7 @@ import io.tidemark.server.Node;
 import io.tidemark.server.budget.FileDescriptorBudget;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.export.PrimaryGuard;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;

@@ -8,6 +8,7 @@ import io.tidemark.recovery.copy.GroupCopy;
 import io.tidemark.recovery.directory.ConfigFiles;
 import io.tidemark.recovery.directory.CopyLayout;
 import io.tidemark.recovery.directory.Manifest;
+import io.tidemark.recovery.directory.Origin;
 import io.tidemark.recovery.directory.OutputDirectory;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.Topology;
@@ -55,7 +56,8 @@ public final class Backup {
     }
 
     static void copyConfiguration(Topology topology, Path directory) throws IOException {
-        ConfigFiles.copyFiles(List.of(topology), List.of(), directory);
+        ConfigFiles.copyFiles(topology.exchangeFile(), List.of(topology), List.of(), directory);
+        Origin.writeOrigin(topology, directory);
         ClusterFiles.writePublicFile(
                 directory.resolve(ClusterFiles.TOPOLOGY_FILE), ConfigFiles.readTopologyText(topology));
     }

@@ -7,6 +7,7 @@ import io.tidemark.recovery.checkpoint.RecoveryEntry;
 import io.tidemark.recovery.checkpoint.StateFactory;
 import io.tidemark.recovery.directory.ConfigFiles;
 import io.tidemark.recovery.directory.Directories;
+import io.tidemark.recovery.directory.Origin;
 import io.tidemark.recovery.directory.Source;
 import io.tidemark.recovery.directory.StandbyLock;
 import io.tidemark.replication.io.Disk;
@@ -90,9 +91,14 @@ public final class Recovery {
     }
 
     private Result writeCluster(List<String> hosts, Path directory) throws IOException {
-        List<Topology> topologies = sources.stream().map(Source::topology).toList();
-        String topologyText = RecoveredTopology.formatTopology(topologies.get(0), hosts);
-        Checkpoint checkpoint = Checkpoint.find(StateFactory.create(topologies.get(0)), combineSources(Source::logs));
+        Topology first = sources.get(0).topology();
+        List<Topology> topologies = new ArrayList<>();
+        for (Source source : sources) {
+            Origin.findTopology(source).ifPresent(topologies::add);
+            topologies.add(source.topology());
+        }
+        String topologyText = RecoveredTopology.formatTopology(first, hosts);
+        Checkpoint checkpoint = Checkpoint.find(StateFactory.create(first), combineSources(Source::logs));
         LongSummaryStatistics timesUs = checkpoint.getWallTimesUs();
         for (StandbyLock lock : standbyLocks) {
             lock.markPromoted();
@@ -105,7 +111,7 @@ public final class Recovery {
                 (group, name, content) -> storeArchiveFile(topology, group, name, content));
         LostInterval lost = LostInterval.read(checkpoint);
         LossReport.writeFiles(lost, directory);
-        ConfigFiles.copyFiles(topologies, lost.revokedHashes(), directory);
+        ConfigFiles.copyFiles(first.exchangeFile(), topologies, lost.revokedHashes(), directory);
         return new Result(topology, timesUs, lost, RecoveredTopology.completeCertificates(topology));
     }
 

@@ -69,8 +69,10 @@ public final class Standby {
             throws IOException, InterruptedException {
         Endpoint address = topology.standby();
         if (address == null) {
-            throw new InvalidInputException("add the line standby = \"HOST:PORT\", with this machine's name and a free port, at the top of "
-                    + topology.file() + " and of that file on every host. A site that restarts then asks there whether it is still the primary");
+            throw new InvalidInputException(
+                    "add the line standby = \"HOST:PORT\", with this machine's name and a free port, at the top of "
+                            + topology.file()
+                            + " and of that file on every host. A site that restarts then asks there whether it is still the primary");
         }
         if (!StandbyLock.isStandby(directory) && !Directories.isEmpty(directory)) {
             throw new InvalidInputException(directory + " is neither empty nor a standby's; choose another directory");
@@ -114,7 +116,10 @@ public final class Standby {
 
     private Response formatMetrics() throws IOException {
         List<Sample> samples = List.of(
-                new Sample("standby_lag_seconds", computeLagSeconds(), "Since when the standby may lack commits of some group"),
+                new Sample(
+                        "standby_lag_seconds",
+                        computeLagSeconds(),
+                        "Since when the standby may lack commits of some group"),
                 new Sample(
                         "standby_verified_timestamp_seconds",
                         verifiedTimeUs / 1e6,
@@ -127,7 +132,10 @@ public final class Standby {
     }
 
     private double computeLagSeconds() {
-        return followers.stream().mapToDouble(GroupFollower::getLagSeconds).max().orElseThrow();
+        return followers.stream()
+                .mapToDouble(GroupFollower::getLagSeconds)
+                .max()
+                .orElseThrow();
     }
 
     private void maintainCopy(Duration verificationInterval) throws InterruptedException {

@@ -8,9 +8,12 @@ import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.tape.Tape;
 import io.tidemark.workload.tape.TapeReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -47,6 +50,14 @@ public final class LoadCommand implements Callable<Integer> {
     @Nullable
     String killedGroup;
 
+    @Option(
+            names = "--run-beside",
+            paramLabel = "COMMAND",
+            description = "Start this shell command with the tape, such as a backup of the cluster in $DATA."
+                    + " After the run, its input is closed and its end awaited.")
+    @Nullable
+    String sideCommand;
+
     @Option(names = "--report", paramLabel = "FILE", description = "Write the report of 'tidemark replay'.")
     @Nullable
     Path reportFile;
@@ -65,13 +76,24 @@ public final class LoadCommand implements Callable<Integer> {
                 / options.schedule.createOptions().speed());
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ProcessHandle leader = killedGroup == null ? null : run.findLeader(killedGroup);
+            List<Process> sideProcesses = new CopyOnWriteArrayList<>();
             LoadResult result = run.playTape(
                     (second, answeredCount) -> {
+                        if (sideCommand != null && sideProcesses.isEmpty()) {
+                            sideProcesses.add(
+                                    startProcess(sideCommand, run.getCluster().path()));
+                        }
                         if (leader != null && second == killSecond) {
                             leader.destroyForcibly();
                         }
                     },
                     unaudited -> spec.commandLine().getErr().println("before the audit: " + unaudited.formatLine()));
+            for (Process process : sideProcesses) {
+                process.getOutputStream().close();
+                if (process.waitFor() != 0) {
+                    throw new IOException("the command of --run-beside has failed");
+                }
+            }
             if (reportFile != null) {
                 Files.writeString(reportFile, result.report().formatJson(/* includesHistograms= */ false));
             }
@@ -80,6 +102,16 @@ public final class LoadCommand implements Callable<Integer> {
                     .println("stages, mean/p99: " + result.figures().stageTimes());
             spec.commandLine().getOut().println(result.formatLine());
             return result.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+        }
+    }
+
+    private static Process startProcess(String command, Path clusterDirectory) {
+        var builder = new ProcessBuilder("bash", "-c", command).inheritIO().redirectInput(ProcessBuilder.Redirect.PIPE);
+        builder.environment().put("DATA", clusterDirectory.toString());
+        try {
+            return builder.start();
+        } catch (IOException error) {
+            throw new UncheckedIOException(error);
         }
     }
 }

@@ -1,12 +1,12 @@
 package io.tidemark.cli.cluster;
 
-import io.tidemark.recovery.directory.CopyLayout;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.NodeProbe;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.recovery.directory.CopyLayout;
 import io.tidemark.recovery.directory.OutputDirectory;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.model.Bounds;

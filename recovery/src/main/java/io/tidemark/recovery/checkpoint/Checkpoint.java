@@ -1,7 +1,5 @@
 package io.tidemark.recovery.checkpoint;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.archive.ArchiveSegment;
 import io.tidemark.ledger.archive.ArchiveState;
@@ -15,8 +13,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.function.IntFunction;
 
 /**
@@ -141,7 +141,8 @@ public final class Checkpoint {
     /** Like {@link #readArchives}, but reads no file. */
     public void checkArchivesExist(IntFunction<List<Disk>> disks) throws IOException {
         for (int group : factory.layout().listGroups(Role.LEDGER).toArray()) {
-            Set<Integer> numbers = new HashSet<>(groups.get(group).archiveSegments.keySet());
+            Set<Integer> numbers =
+                    new HashSet<>(groups.get(group).archiveSegments.keySet());
             for (Disk disk : disks.apply(group)) {
                 numbers.addAll(SegmentFile.listNumbers(disk));
             }

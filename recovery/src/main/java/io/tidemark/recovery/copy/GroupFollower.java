@@ -60,7 +60,8 @@ public final class GroupFollower {
                 }
                 hasFailed = true;
             }
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(POLL_INTERVAL_NS * 4 / 5, POLL_INTERVAL_NS * 6 / 5));
+            LockSupport.parkNanos(
+                    ThreadLocalRandom.current().nextLong(POLL_INTERVAL_NS * 4 / 5, POLL_INTERVAL_NS * 6 / 5));
         }
     }
 }

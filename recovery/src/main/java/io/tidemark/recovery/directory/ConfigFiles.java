@@ -20,10 +20,12 @@ import java.util.TreeSet;
 public final class ConfigFiles {
     private ConfigFiles() {}
 
-    /** Takes each file from the first of {@code sources} that has it, and the revoked hashes of all. Omits the topology file. */
-    public static void copyFiles(List<Topology> sources, Collection<String> furtherRevokedHashes, Path target)
+    /** Takes each credential and certificate from the first of {@code sources} that has it, and the revoked hashes of all. Omits the topology file. */
+    public static void copyFiles(
+            Path exchangeFile, List<Topology> sources, Collection<String> furtherRevokedHashes, Path target)
             throws IOException {
-        Map<Path, Path> sourcesByCopy = new LinkedHashMap<>();
+        Map<Path, Path> sourcesByCopy =
+                new LinkedHashMap<>(Map.of(target.resolve(ClusterFiles.EXCHANGE_FILE), exchangeFile));
         Set<String> revokedHashes = new TreeSet<>(furtherRevokedHashes);
         for (Topology source : sources) {
             listFiles(source).forEach((name, file) -> {
@@ -56,7 +58,6 @@ public final class ConfigFiles {
 
     private static Map<String, Path> listFiles(Topology topology) throws IOException {
         Map<String, Path> files = new LinkedHashMap<>();
-        files.put(ClusterFiles.EXCHANGE_FILE, topology.exchangeFile());
         files.put(ClusterFiles.NODE_CREDENTIALS_FILE, topology.nodeCredentialsFile());
         files.put(
                 ClusterFiles.USER_CREDENTIALS_FILE,

@@ -1,13 +1,13 @@
 package io.tidemark.recovery.directory;
 
-import io.tidemark.protocol.base.InvalidInputException;
-import java.nio.file.Files;
 import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.recovery.checkpoint.StoredLog;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.log.file.NumberedFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 

@@ -1,9 +1,9 @@
 package io.tidemark.server.config;
 
-import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.net.Tls;
 import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.server.config.tuning.Setting;

@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toUnmodifiableList;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import org.jspecify.annotations.Nullable;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.net.Endpoint;
@@ -25,6 +24,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Parses and validates one topology file. Relative paths in it start at the file's directory. */

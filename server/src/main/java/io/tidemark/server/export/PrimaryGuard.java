@@ -55,8 +55,8 @@ public final class PrimaryGuard {
 
     /** Returns a proof that only a process with the cluster's secret can give. */
     public static String computeConfirmation(Topology topology, String challenge) throws IOException {
-        String secret = new String(
-                NodeCredentials.read(topology.nodeCredentialsFile()).getPeerSecret(), UTF_8);
+        String secret =
+                new String(NodeCredentials.read(topology.nodeCredentialsFile()).getPeerSecret(), UTF_8);
         return Tokens.hashToken(
                 "standby of " + HexFormat.of().toHexDigits(topology.clusterId()) + " " + challenge + " " + secret);
     }

@@ -1,8 +1,8 @@
 package io.tidemark.model;
 
-import io.tidemark.model.checkpoint.CheckpointModel;
 import io.tidemark.model.accept.AcceptModel;
 import io.tidemark.model.check.Check;
+import io.tidemark.model.checkpoint.CheckpointModel;
 import io.tidemark.model.escrow.EscrowConfiguration;
 import io.tidemark.model.protocol.ProtocolConfiguration;
 import io.tidemark.model.recovery.RecoveryModel;
@@ -57,7 +57,7 @@ public final class ModelCheck implements Callable<Integer> {
                         EscrowConfiguration.createChecks(),
                         RecoveryModel.createChecks(),
                         AcceptModel.createChecks(),
- CheckpointModel.createChecks())
+                        CheckpointModel.createChecks())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -2,8 +2,6 @@ package io.tidemark.simulation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.tidemark.replication.log.store.CommittedLogReader;
-import java.io.IOException;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.engine.Engine;
 import io.tidemark.escrow.lender.Pool;
@@ -35,6 +33,7 @@ import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.NodeEnvironment;
+import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.server.archive.ArchiveConfig;
@@ -45,6 +44,7 @@ import io.tidemark.server.session.admission.AdmissionControl;
 import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.admission.WindowListener;
 import io.tidemark.workload.tape.Tape;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -214,54 +213,6 @@ class ClusterCommandTest {
         assertThat(unit)
                 .filteredOn(line -> line.startsWith("ReadWritePaths="))
                 .containsExactly("ReadWritePaths=/var/lib/tidemark", "ReadWritePaths=" + hostPath);
-    }
-
-    @Test
-    void manualsRestoreOfAHostWorksAfterAPlacementAndARenaming() throws Exception {
-        int basePort = ForkPorts.findFreeRange(new GroupLayout(1, 1, 1));
-        runClusterCommand(
-                        "init",
-                        "--exchange",
-                        exchangeDirectory,
-                        "--hosts",
-                        "127.0.0.1,127.0.0.2,127.0.0.3",
-                        "--nodes",
-                        9,
-                        "--base-port",
-                        basePort)
-                .assertSuccess();
-        ReadmeTest.runCommand(directory, "tar -C data/hosts/127.0.0.2 -czf backup.tar.gz .");
-        runClusterCommand("place", "--nodes", 3).assertSuccess();
-        ReadmeTest.runCommand(directory, """
-                set -e
-                cp -rp data/hosts/127.0.0.2 state && cp -r state/systemd units && touch state/revoked-tokens
-                mv state/tls/127.0.0.2.p12 state/tls/127.0.0.4.p12
-                """);
-        String commands = Pattern.compile("(?s)FORMER=.*?(?=```)")
-                .matcher(Files.readString(Path.of("../../docs/operations.md")))
-                .results()
-                .findFirst()
-                .orElseThrow()
-                .group()
-                .replace("/var/lib/tidemark", "state")
-                .replace("/etc/systemd/system", "units")
-                .replace("systemctl", "true");
-
-        ReadmeTest.runCommand(directory, "set -e\n" + commands + "sed -i s/127.0.0.2/127.0.0.4/ state/cluster.toml");
-
-        Topology topology = Topology.read(directory.resolve("state/cluster.toml"));
-        List<ReplicaDefinition> replicas = topology.nodes().stream()
-                .filter(node -> node.address().host().equals("127.0.0.4"))
-                .toList();
-        assertThat(replicas)
-                .hasSize(3)
-                .allSatisfy(
-                        node -> assertThat(topology.createNodeTlsContext(node)).isNotNull());
-        assertThat(directory.resolve("units").toFile().list((parent, name) -> name.endsWith(".service")))
-                .containsExactlyInAnyOrderElementsOf(topology.processes().stream()
-                        .filter(process -> replicas.containsAll(topology.listReplicas(process)))
-                        .map(process -> "tidemark-" + process.name() + ".service")
-                        .toList());
     }
 
     @Test

@@ -84,7 +84,7 @@ class MetricsTest {
         }
     }
 
-    private static void runPromtool(String input, String... arguments) throws Exception {
+    static void runPromtool(String input, String... arguments) throws Exception {
         String promtool = Executables.findExecutable("prometheus", "promtool").getPath();
         Process process = new ProcessBuilder(
                         Stream.concat(Stream.of(promtool), Stream.of(arguments)).toList())

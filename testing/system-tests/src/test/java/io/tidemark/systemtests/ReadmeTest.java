@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Release;
+import io.tidemark.protocol.user.Tokens;
+import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.exchange.Exchange;
-import io.tidemark.server.config.NodeCredentials;
+import io.tidemark.server.access.RevocationFile;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.scenario.Preset;
 import io.tidemark.workload.generate.scenario.Scenario;
@@ -64,36 +66,32 @@ class ReadmeTest {
     void manualsRestoreWorksAfterTheOperatorsTokenWasReplaced() throws Exception {
         Path original = directory.resolve("original");
         Path restored = directory.resolve("restored");
-        Path backup = directory.resolve("backup.tar.gz");
+        Path backup = directory.resolve("backup");
         Exchange exchange = WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.ORDINARY)
                         .duration(Duration.ofMillis(100))
                         .build())
                 .exchange();
         try (var cluster = TestCluster.start(original, exchange, "--nodes=3")) {
-            cluster.runCommand("cluster", "stop").assertSuccess();
-            Path path = cluster.getDirectory().path();
-            runCommand(directory, "tar -C " + path + " -czf " + backup + " .");
-            cluster.startMissingNodes();
+            String oldToken = cluster.getDirectory().readCredentials().getFirstToken(UserRole.OPERATOR);
+            cluster.runCommand("cluster", "backup", "--output", backup).assertSuccess();
             cluster.runCommand(
                             "desk", "replace-user-token", "admin", "--token-output", directory.resolve("admin.token"))
                     .assertSuccess();
             cluster.runCommand("cluster", "stop").assertSuccess();
 
-            String commands = Pattern.compile("(?s)mkdir RESTORED.*?(?=```)")
+            String commands = Pattern.compile("(?s)[.]/tidemark cluster recover --from BACKUP.*?(?=```)")
                     .matcher(Files.readString(CHECKOUT.resolve("docs/operations.md")))
                     .results()
                     .findFirst()
                     .orElseThrow()
                     .group()
-                    .replace("RESTORED", restored.toString())
-                    .replace("DIR", path.toString())
-                    .replace("backup.tar.gz", backup.toString());
+                    .replace("NEW", restored.toString())
+                    .replace("BACKUP", backup.toString());
             assertThat(runCommand(CHECKOUT, "set -e\n" + commands)).contains("Started 3 of 3 nodes");
-            assertThat(NodeCredentials.read(restored.resolve("node-credentials.toml"))
-                            .getPeerSecret())
-                    .as("the secret that shuts out a node that was not restored")
-                    .isNotEqualTo(NodeCredentials.read(path.resolve("node-credentials.toml"))
-                            .getPeerSecret());
+            assertThat(ClusterDirectory.open(restored).topology().clusterId())
+                    .as("the id that shuts out a node that was not restored")
+                    .isNotEqualTo(cluster.getDirectory().topology().clusterId());
+            assertThat(restored.resolve(RevocationFile.FILE_NAME)).content().contains(Tokens.hashToken(oldToken));
         } finally {
             if (ClusterDirectory.isInitialized(restored)) {
                 new TestCluster(ClusterDirectory.open(restored)).close();

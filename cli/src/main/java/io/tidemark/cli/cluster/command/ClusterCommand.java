@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
             ClusterPlaceCommand.class,
             ClusterInitCommand.class,
             ClusterBackupCommand.class,
- ClusterStandbyCommand.class,
+            ClusterStandbyCommand.class,
             ClusterRecoverCommand.class
         })
 public final class ClusterCommand {}

@@ -12,7 +12,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "standby", description = "Follow all logs of a cluster from another site, until this process is stopped.")
+@Command(
+        name = "standby",
+        description = "Follow all logs of a cluster from another site, until this process is stopped.")
 final class ClusterStandbyCommand implements Callable<Integer> {
     @Mixin
     ClusterAccess access;

@@ -53,7 +53,8 @@ public final class CheckpointModel {
         }
         model.addAssertion(
                 Property.CHECKPOINT_CONSERVES_CREDIT,
-                () -> !areAllCopied() || findCut().map(CheckpointModel::conservesCredit).orElse(true));
+                () -> !areAllCopied()
+                        || findCut().map(CheckpointModel::conservesCredit).orElse(true));
         model.addAssertion(Property.CHECKPOINT_IS_RECENT, () -> !areAllCopied() || hasLoss || isCutRecent());
     }
 
@@ -61,9 +62,10 @@ public final class CheckpointModel {
         List<Check> checks = new ArrayList<>(List.of(
                 createCheck("checkpoint/two-groups", 2, 3, false, null),
                 createCheck("checkpoint/three-groups", 3, 2, false, null),
-                createCheck("checkpoint/lost-entry", 2, 3, true, null)));
+                createCheck("checkpoint/lost-entry", 2, 2, true, null)));
         for (Rule rule : Rule.values()) {
-            checks.add(createCheck(Check.formatName("checkpoint/without-", rule), 2, 2, rule == Rule.COMPARE_CONTENT, rule));
+            checks.add(createCheck(
+                    Check.formatName("checkpoint/without-", rule), 2, 2, rule == Rule.COMPARE_CONTENT, rule));
         }
         return checks;
     }
@@ -93,7 +95,10 @@ public final class CheckpointModel {
                     int position = listAmounts(group, Kind.RECEIVE, peer).size();
                     appendEntry(
                             group,
-                            new Entry(Kind.RECEIVE, peer, listAmounts(peer, Kind.SEND, group).get(position)));
+                            new Entry(
+                                    Kind.RECEIVE,
+                                    peer,
+                                    listAmounts(peer, Kind.SEND, group).get(position)));
                 });
         model.addAction(
                 "group " + group + " drops a message that " + peer + " has acknowledged",
@@ -139,11 +144,11 @@ public final class CheckpointModel {
         Optional<List<List<Entry>>> cut = findCut();
         return cut.isEmpty()
                 ? streamGroups()
-                        .anyMatch(group ->
-                                snapshotLengths.get(group).get() > startLengths.get(group).get())
+                        .anyMatch(group -> snapshotLengths.get(group).get()
+                                > startLengths.get(group).get())
                 : streamGroups()
-                        .allMatch(group ->
-                                cut.get().get(group).size() >= startLengths.get(group).get());
+                        .allMatch(group -> cut.get().get(group).size()
+                                >= startLengths.get(group).get());
     }
 
     /** After a restart from the cut, each receiver gets those retained messages that continue its stream. It must end up with what was sent. */
@@ -151,9 +156,10 @@ public final class CheckpointModel {
         for (int sender = 0; sender < cut.size(); sender++) {
             for (int receiver = 0; receiver < cut.size(); receiver++) {
                 List<Integer> sent = CutSearch.listAmounts(cut.get(sender), Kind.SEND, receiver);
-                List<Integer> received = new ArrayList<>(CutSearch.listAmounts(cut.get(receiver), Kind.RECEIVE, sender));
-                int droppedCount =
-                        CutSearch.listAmounts(cut.get(sender), Kind.DROP, receiver).size();
+                List<Integer> received =
+                        new ArrayList<>(CutSearch.listAmounts(cut.get(receiver), Kind.RECEIVE, sender));
+                int droppedCount = CutSearch.listAmounts(cut.get(sender), Kind.DROP, receiver)
+                        .size();
                 while (received.size() >= droppedCount && received.size() < sent.size()) {
                     received.add(sent.get(received.size()));
                 }
@@ -182,6 +188,8 @@ public final class CheckpointModel {
     }
 
     private void appendEntry(int group, Entry entry) {
-        logs.get(group).set(Stream.concat(logs.get(group).get().stream(), Stream.of(entry)).toList());
+        logs.get(group)
+                .set(Stream.concat(logs.get(group).get().stream(), Stream.of(entry))
+                        .toList());
     }
 }

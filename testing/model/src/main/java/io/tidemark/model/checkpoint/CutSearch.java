@@ -56,7 +56,8 @@ final class CutSearch {
             }
         } while (hasApplied && removedRule != Rule.REPEAT_UNTIL_BLOCKED);
         boolean areSnapshotsCaused = IntStream.range(0, lengths.length)
-                .allMatch(group -> IntStream.range(0, snapshotLengths[group]).allMatch(index -> isCaused(group, index)));
+                .allMatch(
+                        group -> IntStream.range(0, snapshotLengths[group]).allMatch(index -> isCaused(group, index)));
         return areSnapshotsCaused || removedRule == Rule.CHECK_SNAPSHOTS
                 ? Optional.of(IntStream.range(0, lengths.length)
                         .mapToObj(this::getAppliedEntries)
@@ -73,7 +74,8 @@ final class CutSearch {
             case SEND -> true;
             case DROP ->
                 removedRule == Rule.AWAIT_ACKNOWLEDGEMENT
-                        || position < listAmounts(peerEntries, Kind.RECEIVE, group).size();
+                        || position
+                                < listAmounts(peerEntries, Kind.RECEIVE, group).size();
             case RECEIVE -> {
                 List<Integer> sent = listAmounts(peerEntries, Kind.SEND, group);
                 yield position < sent.size()

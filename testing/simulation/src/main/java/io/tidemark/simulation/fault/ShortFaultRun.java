@@ -2,11 +2,11 @@ package io.tidemark.simulation.fault;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidemark.simulation.siteloss.SiteLossCheck;
 import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.siteloss.SiteLossCheck;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -65,8 +65,7 @@ final class ShortFaultRun {
             if (phase == siteLossPhase) {
                 siteLoss.scheduleCopies(durationNs);
             }
-            runPhase(durationNs,
-                    random.nextInt(maxFaultsPerPhase + 1));
+            runPhase(durationNs, random.nextInt(maxFaultsPerPhase + 1));
         }
         cluster.traceEvent("ending all faults");
         injector.healFaults();

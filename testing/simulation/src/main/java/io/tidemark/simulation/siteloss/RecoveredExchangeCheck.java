@@ -74,7 +74,8 @@ final class RecoveredExchangeCheck {
         IntFunction<List<Disk>> disks = group -> exchange.getCluster().getGroupNodes(group).stream()
                 .<Disk>map(SimulatedNode::getDisk)
                 .toList();
-        RecoveryEntry.writeSnapshots(checkpoint, checkpoint.getWallTimesUs().getMax() + OUTAGE.toNanos() / 1_000, disks);
+        RecoveryEntry.writeSnapshots(
+                checkpoint, checkpoint.getWallTimesUs().getMax() + OUTAGE.toNanos() / 1_000, disks);
         try {
             checkpoint.readArchives(group -> List.of(copies.apply(group)), (group, name, content) -> {
                 for (Disk disk : disks.apply(group)) {
@@ -96,7 +97,10 @@ final class RecoveredExchangeCheck {
         new RecoveryCheck(exchange, List.of()).verifyCreditIsUsable();
         exchange.runFor(Duration.ofSeconds(1));
         LogAudit.run(
-                        new ClusterChecker(original.getOpeningBooks(), layout, exchange.getConfig().policy()),
+                        new ClusterChecker(
+                                original.getOpeningBooks(),
+                                layout,
+                                exchange.getConfig().policy()),
                         node -> Optional.of(
                                 exchange.getCluster().getNodes().get(node).openLogView()))
                 .completenessCheck()
@@ -106,14 +110,17 @@ final class RecoveredExchangeCheck {
 
     private void verifyHalt() {
         for (AuditedEvent event : exchange.getEvents()) {
-            Invariant.check(event.sequence() > MIN_NEW_NUMBER || isOfAddedAccount(event), "no sequence number is issued again: " + event);
+            Invariant.check(
+                    event.sequence() > MIN_NEW_NUMBER || isOfAddedAccount(event),
+                    "no sequence number is issued again: " + event);
             // The desk's corrections pass a halt.
             Invariant.check(
                     event.type() != HistoryType.FILLED || event.reason() != Reason.NONE || wasIssued(event.tradeId()),
                     "nothing trades before the market resumes: " + event);
         }
         new RecoveryCheck(exchange, List.of()).verifyNoOrderIsLive();
-        Reason response = exchange.executeRequest(new SimulatedRequest.Transfer(TransferType.WITHDRAW, 0, TRANSFER_ID, 1));
+        Reason response =
+                exchange.executeRequest(new SimulatedRequest.Transfer(TransferType.WITHDRAW, 0, TRANSFER_ID, 1));
         Invariant.check(response == Reason.HALTED, "a withdrawal is refused during the halt, but gets " + response);
     }
 
@@ -129,7 +136,8 @@ final class RecoveredExchangeCheck {
     /** No reported trade is also in the checkpoint, whether it had been delivered or was in transit. */
     private void verifyLostFills(LostInterval lost) {
         Set<Long> lostIds = lost.fills().stream().map(LostFill::tradeId).collect(Collectors.toSet());
-        for (List<AuditedEvent> events : List.of(original.getEvents().subList(0, keptEventCount), exchange.getEvents())) {
+        for (List<AuditedEvent> events :
+                List.of(original.getEvents().subList(0, keptEventCount), exchange.getEvents())) {
             for (AuditedEvent event : events) {
                 Invariant.check(
                         event.type() != HistoryType.FILLED || !lostIds.contains(event.tradeId()),
@@ -146,7 +154,8 @@ final class RecoveredExchangeCheck {
                     && call.isAnswered()
                     && call.getReason() == Reason.NONE) {
                 boolean isKept = call.getResponseTimeNs() < keptTimeNs;
-                String member = original.getReferenceData().getMember(transfer.member()).name();
+                String member =
+                        original.getReferenceData().getMember(transfer.member()).name();
                 boolean isReported = lost.changes().stream()
                         .anyMatch(change -> change.status() == Change.Status.COMPLETED
                                 && change.key().equals(Long.toString(transfer.transferId()))

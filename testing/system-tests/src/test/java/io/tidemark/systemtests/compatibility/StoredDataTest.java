@@ -23,6 +23,7 @@ import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,6 +67,24 @@ class StoredDataTest {
             cluster.runCommand("cluster", "stop").assertSuccess();
             cluster.runCommand("audit").assertSuccess();
         }
+    }
+
+    static List<Path> listAllFixtures() throws IOException {
+        return Stream.concat(listFixtures().stream(), Fixtures.listFixtures(Fixtures.LOADED_DIRECTORY).stream())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listAllFixtures")
+    void coldBackupOfAReleaseIsRecovered(Path fixture, @TempDir Path workDirectory) throws Exception {
+        Path backup = Fixtures.restoreCluster(fixture, workDirectory.resolve("backup"))
+                .path();
+        Path recovered = workDirectory.resolve("recovered");
+
+        CommandResult.runCommand("cluster", "recover", "--from", backup, "--data", recovered)
+                .assertSuccess();
+
+        CommandResult.runCommand("audit", "--data", recovered).assertSuccess();
     }
 
     private static void checkLedger(TestCluster cluster) throws IOException {
