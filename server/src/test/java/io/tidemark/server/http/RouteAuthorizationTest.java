@@ -17,6 +17,7 @@ import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.config.address.CurrentAddresses;
 import io.tidemark.server.config.tuning.Tuning;
+import io.tidemark.server.export.ExportRoutes;
 import io.tidemark.server.loop.InputBudget;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -110,10 +111,35 @@ class RouteAuthorizationTest {
         }
     }
 
+    @Test
+    @SuppressWarnings("NullAway") // No handler runs.
+    void onlyAnOperatorExportsALog() throws IOException {
+        var exportRouter = new Router(token -> Optional.ofNullable(TestUsers.USERS_BY_NAME.get(token)));
+        new ExportRoutes(null, null, 1, null).addRoutes(exportRouter);
+        List<String> routes = exportRouter.listRoutes().stream()
+                .filter(route -> !route.equals("GET /export/{cluster}"))
+                .toList();
+
+        assertThat(routes).hasSize(3);
+        for (String route : routes) {
+            String path = route.replaceAll("\\{\\w+}", "1").replace("GET ", "");
+            assertThat(readStatus(exportRouter, "GET", path, "unknown")).isEqualTo(401);
+            for (String user : TestUsers.USERS_BY_NAME.keySet()) {
+                assertThat(readStatus(exportRouter, "GET", path, user))
+                        .as("%s by %s", route, user)
+                        .isEqualTo(user.equals("operator") ? PERMITTED : 403);
+            }
+        }
+    }
+
     private int readStatus(String route, String member, String token) throws IOException {
         String[] parts =
                 route.replace("{member}", member).replaceAll("\\{\\w+}", "1").split(" ", 2);
-        var request = new BasicClassicHttpRequest(parts[0], ApiRouter.PREFIX + parts[1]);
+        return readStatus(router, parts[0], ApiRouter.PREFIX + parts[1], token);
+    }
+
+    private static int readStatus(Router router, String method, String path, String token) throws IOException {
+        var request = new BasicClassicHttpRequest(method, path);
         request.setHeader("Authorization", "Bearer " + token);
         Consumer<Principal> listener = principal -> {
             throw new HttpException(PERMITTED, "permitted");

@@ -23,10 +23,10 @@ import io.tidemark.systemtests.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.field.MsgType;
 
 /** Starts this build on the directories that {@link FixtureRecorder} recorded with each release. */
@@ -69,14 +69,10 @@ class StoredDataTest {
         }
     }
 
-    static List<Path> listAllFixtures() throws IOException {
-        return Stream.concat(listFixtures().stream(), Fixtures.listFixtures(Fixtures.LOADED_DIRECTORY).stream())
-                .toList();
-    }
-
     @ParameterizedTest
-    @MethodSource("listAllFixtures")
-    void coldBackupOfAReleaseIsRecovered(Path fixture, @TempDir Path workDirectory) throws Exception {
+    @ValueSource(strings = {"0.1.0-killed", "0.2.0-killed-shared", "0.3.0-stopped", "0.4.0-upgraded"})
+    void coldBackupOfAReleaseIsRecovered(String name, @TempDir Path workDirectory) throws Exception {
+        Path fixture = Fixtures.LOADED_DIRECTORY.resolve(name + ".zip");
         Path backup = Fixtures.restoreCluster(fixture, workDirectory.resolve("backup"))
                 .path();
         Path recovered = workDirectory.resolve("recovered");

@@ -1,0 +1,67 @@
+# Backup, standby and recovery
+
+## Problem
+
+A backup needed a full stop. When two of three nodes lost their disks, the only remedy was the last cold backup, which discarded 11,796 fill events that the survivor
+had. A restore was a manual procedure of copied files and edited secrets, and issued trade ids and sequence numbers again.
+
+Credit moves between groups, so any restore needs a consistent cut of 68 logs.
+
+## The cut: markers or channel positions
+
+| | Markers (Lai-Yang, the design on paper) | Positions (built) |
+|---|---|---|
+| Order path | A field in every packet, a check before each record, an entry a second | Nothing |
+| Lost at most | The interval of 1 s, plus the copy's lag | The copy's lag |
+| A stopped gateway | A special case, decided by the channels' positions after all | No special case |
+| Logs of earlier releases | No markers, so a second mechanism | The same code |
+| Cost of finding the cut | A scan | A replay, which the verification and the report need anyway |
+
+Messages and acknowledgements leave a group only after their commit. So what all groups have committed at any instant is a consistent cut, every entry is a checkpoint, and there is no domino
+effect. Consistent cuts are closed under union, so a latest one exists within any copies, and it includes every instant that all copies reach. The marker design was not built.
+
+The logs hold what a group has received and what it has had acknowledged, but not what it has sent: that is an output of the state machine. Three ways to get it were considered:
+
+1. Replay each group alone, record its positions after each entry, and roll back to a fixpoint. It needs traces of about the logs' size, and a second replay up to the cut.
+2. Log the sent positions. That is work on the order path.
+3. Replay all groups together, and apply an entry only once its peers' states have caused it. It ends at the cut with the states in memory.
+
+The third was built, mainly for a case that positions alone get wrong. A group that restarts without its last entries sends *other* messages at the same positions, and that is exactly the data of
+a cluster that shows `restore_required`. In the joint replay the sender's backlog still has the bytes, so they are compared. One gap remains: a receiver's snapshot that already includes a lost message cannot be compared.
+That needs a snapshot between the loss and the stop of the cluster, and a restarted sender that has since sent at least as much on every such channel.
+
+Only entries that a later record marks as committed count. An unmarked entry could have been replaced, and the same gap would then be open in every recovery from a follower. The report includes them.
+
+Forwarded commands are no constraint on the cut. An engine already tolerates one whose sender never commits, and the fence releases a reservation.
+
+**Wrong guess.** The first backup under load found no checkpoint. A shard logs a message to itself and its acknowledgement in one entry, so that entry waited for itself. The model has no such channel.
+
+## The recovered cluster
+
+`recover` applies one more entry to each group, and writes only the resulting snapshot. So no node, audit or event store has to understand a jump of the sequence numbers.
+
+- Shard 0's entry has an ordinary halt and fences every gateway. Each other group's entry has shard 0's whole backlog, so the halt and the fence precede any order in transit, and follow any resume in transit. No new way to halt or cancel was needed.
+- The design's incarnation number is the existing `cluster_id`, which peers, directories, clients and resume points already check.
+- A counter of incarnations would repeat if one backup is recovered twice. Numbers instead advance by the microseconds since the checkpoint, plus 2^32.
+- A withdrawal that was pending at the cut may have been paid afterwards. It is dropped without a result, and a refusal during the halt is not recorded, so that the desk can enter either under its id.
+- The latest archive files are regenerated by the replay, because only two replicas need to have them.
+
+## The standby
+
+A hot standby that runs all state machines would know its exact cut at all times, and cost as much CPU as a node. The one that was built only copies records and snapshots, and replays every 5 minutes to
+prove that it may delete older files. Deleting by age is wrong: if one group is unreachable, the only cut may be an old one.
+
+It polls over the replicas' HTTP ports instead of joining as a Raft learner, so no leader keeps state for it and nothing can wait for it. The segment files are up to 2 s behind the write-ahead log, so the route reads the replica's memory.
+
+The design wanted a site that restarts to start halted. Its nodes wait instead: a halt would need a replicated flag, and would not stop a withdrawal.
+
+## Checks
+
+| Model | States |
+|---|---|
+| 2 groups, 3 messages, any snapshots | 393,924 |
+| 3 groups, 2 messages | 342,812 |
+| 2 groups, a lost entry, no snapshot (3 messages; the build runs 2) | 306,335 |
+
+Each of five removed rules gives a counterexample of 4 to 6 steps. In the simulator, every seed copies one replica of each group amid its faults. Its logs are so short that about a quarter of the copies share no instant, which
+the check requires to be the only cause of a refusal.
