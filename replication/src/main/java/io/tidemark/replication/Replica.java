@@ -271,11 +271,6 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
                 state.getChannels(), environment.clock().nanoTime());
     }
 
-    /** See {@link ReplicatedLog#getCommitLatencyNs}. */
-    public long getCommitLatencyNs() {
-        return log.getCommitLatencyNs();
-    }
-
     /** See {@link ReplicatedLog#openCommittedRecords}. */
     public CommittedRecords openCommittedRecords() {
         return log.openCommittedRecords();
