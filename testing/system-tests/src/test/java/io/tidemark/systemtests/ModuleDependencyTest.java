@@ -62,6 +62,8 @@ class ModuleDependencyTest {
             client      | protocol
             server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client
             recovery    | protocol reference margin escrow replication gateway engine ledger upgrade client server
+            trail       | protocol reference client
+            server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client trail
             workload    | protocol reference margin client
             audit       | protocol reference margin marks escrow replication gateway engine ledger upgrade client server workload
             simulation  | protocol reference margin marks escrow replication gateway engine ledger client server recovery workload audit
