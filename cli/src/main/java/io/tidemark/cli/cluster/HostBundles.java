@@ -16,6 +16,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -128,7 +129,7 @@ public record HostBundles(Path installDirectory, Path stateDirectory, String use
             for (Path file : Directories.listTree(replica.dataDirectory())) {
                 if (Files.isRegularFile(file)) {
                     Path link = bundle.resolve(cluster.path().relativize(file));
-                    Directories.createDisk(link.getParent());
+                    Directories.createDisk(Objects.requireNonNull(link.getParent()));
                     Files.createLink(link, file);
                 }
             }

@@ -60,7 +60,6 @@ class ModuleDependencyTest {
             upgrade     | protocol replication frozen
             frozen      | frozen
             client      | protocol
-            server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client
             recovery    | protocol reference margin escrow replication gateway engine ledger upgrade client server
             trail       | protocol reference client
             server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client trail
