@@ -10,6 +10,7 @@ import io.tidemark.server.Node;
 import io.tidemark.server.budget.FileDescriptorBudget;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.Topology;
+import io.tidemark.server.export.PrimaryGuard;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -51,12 +52,13 @@ final class NodeCommand implements Callable<Integer> {
     private @Nullable String lostNodeName;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         Topology topology = Topology.read(topologyFile);
         ProcessConfig config = topology.getProcess(nodeName);
         Map<Integer, Integer> lostReplicas = findLostReplicas(topology, config);
         FileDescriptorBudget.checkLimit(topology, config, FileDescriptorBudget.readLimit());
         WarmUp.warmUpProcess(topology, config);
+        PrimaryGuard.awaitConfirmation(topology);
         CompletableFuture<Boolean> isClosed = new CompletableFuture<>();
         try (Node node = new Node(topology, config, group -> lostReplicas.getOrDefault(group, LogConfig.NO_REPLICA))) {
             HeapWarmUp.prepareHeap(config.isShared());
