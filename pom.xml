@@ -24,6 +24,7 @@
     <module>client</module>
     <module>trail</module>
     <module>server</module>
+    <module>recovery</module>
     <module>testing/workload</module>
     <module>audit</module>
     <module>testing/simulation</module>

@@ -83,10 +83,10 @@ public final class LoadRun implements AutoCloseable {
         LoadRun run = new LoadRun(workload, options, ProxiedNodes.HOST_NAME);
         var proxiedNodes = new ProxiedNodes(run.cluster, selector.apply(run.cluster.topology()));
         proxiedNodes.startNodes(options.javaOptions);
-        FutureTask<PartitionProxy> proxyStart = startTask("start-proxy", proxiedNodes::startProxy);
-        run.startMissingNodes();
+        run.proxy = proxiedNodes.startProxy();
         run.nodes.awaitAllNodes(START_TIMEOUT);
-        run.proxy = awaitTask(proxyStart, "the proxy cannot start");
+        // No node is missing, but this also waits until the cluster accepts orders.
+        run.startMissingNodes();
         run.startDuration = Duration.ofNanos(System.nanoTime() - startNs);
         return run;
     }

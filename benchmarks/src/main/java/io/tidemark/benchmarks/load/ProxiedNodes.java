@@ -31,20 +31,21 @@ record ProxiedNodes(ClusterDirectory cluster, List<ProcessConfig> nodes) {
 
     /** Waits until the first node listens, because a node that finds a listening peer skips its warm-up. */
     PartitionProxy startProxy() throws IOException, InterruptedException {
-        while (!isListening(cluster.topology().listReplicas(nodes.get(0)).get(0))) {
+        while (!isListening(cluster.topology().listReplicas(nodes.get(0)).get(0))
+                && new NodeProcess(cluster, nodes.get(0)).findProcess().isPresent()) {
             Thread.sleep(POLL_INTERVAL_MS);
         }
         return new PartitionProxy(
                 cluster.topology().nodes().stream().map(this::createRoute).toList(), PartitionProxy.Delay.NONE);
     }
 
-    /** Starts the nodes without waiting for them. */
+    /** Starts all nodes of the cluster without waiting for them. */
     void startNodes(List<String> javaOptions) throws IOException {
         Path hostsFile = Files.writeString(cluster.path().resolve("hosts"), INSIDE_HOST + " " + HOST_NAME + "\n");
         List<String> allOptions = new ArrayList<>(javaOptions);
         allOptions.add("-Djdk.net.hosts.file=" + hostsFile);
-        for (ProcessConfig node : nodes) {
-            new NodeProcess(cluster, node).start(allOptions, List.of());
+        for (ProcessConfig node : cluster.topology().processes()) {
+            new NodeProcess(cluster, node).start(nodes.contains(node) ? allOptions : javaOptions, List.of());
         }
     }
 

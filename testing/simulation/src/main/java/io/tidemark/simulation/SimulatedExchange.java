@@ -33,6 +33,7 @@ import io.tidemark.replication.entry.ReplicatedState;
 import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.NodeEnvironment;
+import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedCluster;
 import io.tidemark.server.archive.ArchiveConfig;
@@ -43,6 +44,7 @@ import io.tidemark.server.session.admission.AdmissionControl;
 import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.admission.WindowListener;
 import io.tidemark.workload.tape.Tape;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -109,6 +111,15 @@ public final class SimulatedExchange {
                         .allMatch(gateway -> getGateway(gateway).isReady()));
         waitUntil("every group has a leader", () -> monitors.stream().allMatch(monitor -> monitor.getLastIndex() > 0));
         return this;
+    }
+
+    /** Continues from the snapshots that a recovery has written to the disks, with new clients. It must precede {@link #start}. */
+    public void adoptSnapshots() throws IOException {
+        for (int group = 0; group < layout.getGroupCount(); group++) {
+            new CommittedLogReader(cluster.getGroupNodes(group).get(0).getDisk())
+                    .loadSnapshot(monitors.get(group).getState()::readSnapshot);
+            sessions.get(group).ignoreEarlierClients();
+        }
     }
 
     /** Sets the archive settings of the nodes that start from now on. */
