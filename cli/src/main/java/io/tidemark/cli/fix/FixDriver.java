@@ -25,10 +25,12 @@ import java.nio.ByteBuffer;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -50,6 +52,7 @@ final class FixDriver implements ReplayTarget.Driver {
     private final MessageFramer framer = new MessageFramer("REPLAY" + System.currentTimeMillis(), "TIDEMARK");
     private final FieldWriter fields = new FieldWriter();
     private final List<Session> sessions = new ArrayList<>();
+    private final Queue<Session> unwrittenSessions = new ArrayDeque<>();
     private final Session[] sessionsByAccount;
     private final FixTarget target;
     private final ReplayTarget.Listener listener;
@@ -92,10 +95,11 @@ final class FixDriver implements ReplayTarget.Driver {
 
     @Override
     public void poll(long deadlineNs) throws IOException {
-        for (Session session : sessions) {
-            if (session.output.position() > 0) {
-                session.channel.write(session.output.flip());
-                session.output.compact();
+        for (int count = unwrittenSessions.size(); count > 0; count--) {
+            Session session = unwrittenSessions.remove();
+            session.channel.write(session.output.flip());
+            if (session.output.compact().position() > 0) {
+                unwrittenSessions.add(session);
             }
         }
         Selectors.selectUntil(selector, keyHandler, deadlineNs);
@@ -137,6 +141,8 @@ final class FixDriver implements ReplayTarget.Driver {
                 .addInteger(FIX44Tags.HeartBtInt, HEARTBEAT_INTERVAL_SECONDS)
                 .addText(FIX44Tags.Password, token);
         sendFields(session, FIX44MsgTypes.Logon);
+        // A node holds only a bounded number of connections that have not logged on.
+        poll(System.nanoTime());
         return session;
     }
 
@@ -171,6 +177,9 @@ final class FixDriver implements ReplayTarget.Driver {
     }
 
     private void sendFields(Session session, char type) {
+        if (session.output.position() == 0) {
+            unwrittenSessions.add(session);
+        }
         framer.beginHeader(type, session.nextSeqNum++, System.currentTimeMillis());
         framer.writeMessage(fields.encode(), session.output);
     }
@@ -183,7 +192,7 @@ final class FixDriver implements ReplayTarget.Driver {
             }
             session.input.flip();
             while (parser.parseMessage(session.input) == MessageParser.Result.MESSAGE) {
-                onMessage(parser.getFields());
+                onMessage(session, parser.getFields());
             }
             session.input.compact();
         } catch (IOException error) {
@@ -191,12 +200,16 @@ final class FixDriver implements ReplayTarget.Driver {
         }
     }
 
-    private void onMessage(MessageFields message) throws IOException {
+    private void onMessage(Session session, MessageFields message) throws IOException {
         char type = getValue(message, FIX44Tags.MsgType).charAt(0);
         switch (type) {
             case FIX44MsgTypes.Logon -> logonCount++;
-            case FIX44MsgTypes.Heartbeat, FIX44MsgTypes.TestRequest -> {}
+            case FIX44MsgTypes.Heartbeat -> {}
+            case FIX44MsgTypes.TestRequest -> respondToTestRequest(session, message);
             case FIX44MsgTypes.OrderCancelReject -> reportResult(message, /* isReject= */ true);
+            // The tape cancels an order at its time, when the gateway may no longer retain its status.
+            case FIX44MsgTypes.BusinessMessageReject ->
+                listener.onResult(parseRow(message, FIX44Tags.BusinessRejectRefID), Reason.UNKNOWN_ORDER);
             case FIX44MsgTypes.ExecutionReport -> {
                 char execType = getValue(message, FIX44Tags.ExecType).charAt(0);
                 if (execType == ExecTypeValues.New
@@ -211,11 +224,21 @@ final class FixDriver implements ReplayTarget.Driver {
         }
     }
 
+    /** A gateway has one TestRequest outstanding, and {@link #sendRow} leaves room for the response. */
+    private void respondToTestRequest(Session session, MessageFields request) {
+        fields.begin().addText(FIX44Tags.TestReqID, getValue(request, FIX44Tags.TestReqID));
+        sendFields(session, FIX44MsgTypes.Heartbeat);
+    }
+
     private void reportResult(MessageFields message, boolean isReject) {
         Reason reason = isReject
                 ? Reason.valueOf(getValue(message, FIX44Tags.Text).toString().toUpperCase(Locale.ROOT))
                 : Reason.NONE;
-        listener.onResult(message.parseNumber(message.findIndex(FIX44Tags.ClOrdID, 0)), reason);
+        listener.onResult(parseRow(message, FIX44Tags.ClOrdID), reason);
+    }
+
+    private static int parseRow(MessageFields message, int tag) {
+        return message.parseNumber(message.findIndex(tag, 0));
     }
 
     private static CharSequence getValue(MessageFields message, int tag) {
