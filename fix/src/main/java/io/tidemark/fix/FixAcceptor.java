@@ -48,7 +48,7 @@ public final class FixAcceptor {
     private static final int WAITING_MESSAGES_PER_INPUT = 2;
 
     private final SessionTable sessions = new SessionTable();
-    private final FixSender sender = new FixSender();
+    private final FixSender sender;
     private final Outages outages = new Outages();
     private final LongFunction<ConnectionListener> connections;
     private final Reports reports;
@@ -74,6 +74,7 @@ public final class FixAcceptor {
     /** {@code connections} maps a connection id to its listener. */
     public FixAcceptor(int gateway, GatewayLookup lookup, LongFunction<ConnectionListener> connections) {
         this.connections = connections;
+        sender = new FixSender(connections);
         reports = new Reports(gateway, lookup, sessions, sender);
         var accountNames = new AccountNames(lookup);
         var rejects = new Rejects(sender);
@@ -196,10 +197,7 @@ public final class FixAcceptor {
                     .forEach(resumedSessions::add);
             inputSession = resumedSessions.poll();
         }
-        if (sender.hasSentInEntry()) {
-            sessions.requestConfirmations(sender);
-            sessions.enforceRetention();
-        }
+        sessions.endEntry(sender);
     }
 
     public long getNextDeadlineNs() {

@@ -9,6 +9,7 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
 import io.tidemark.server.connection.ClientConnection;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.connection.PollQueue;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
@@ -21,8 +22,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ProtocolException;
 import java.nio.channels.SocketChannel;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -48,8 +47,7 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
     private final InputBudget inputBudget;
     private final ThrottledLog log;
     private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
-    private final List<ClientSocket> sockets = new ArrayList<>();
-    private int firstPolledIndex;
+    private final PollQueue<ClientSocket> pollQueue = new PollQueue<>();
 
     NodeListener(
             LoopContext loop,
@@ -71,33 +69,23 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
         var socket = new ClientSocket(
                 FramedConnection.accept(channel, tlsContext, loop.getSelector(), limits),
                 channel.socket().getInetAddress());
-        sockets.add(socket);
-        unauthenticated.addConnection(socket.connection, socket::isAwaitingAuthentication, loop.nanoTime());
+        unauthenticated.addConnection(socket::closeUnauthenticated, socket::isAwaitingAuthentication, loop.nanoTime());
     }
 
     /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
     @Override
     public void close() {
-        sockets.forEach(socket -> socket.reservation.close());
+        pollQueue.listConnections().forEach(socket -> socket.reservation.close());
     }
 
-    /** Starts with another client each time, so that blocked clients take turns when the log has room again. */
     @Override
     public long poll(long nowNs) {
-        long deadlineNs = unauthenticated.poll(nowNs);
-        int socketCount = sockets.size();
-        firstPolledIndex = firstPolledIndex + 1 < socketCount ? firstPolledIndex + 1 : 0;
-        for (int i = firstPolledIndex; i < firstPolledIndex + socketCount; i++) {
-            deadlineNs = Math.min(
-                    deadlineNs,
-                    sockets.get(i < socketCount ? i : i - socketCount).poll(nowNs));
-        }
-        sockets.removeIf(ClientSocket::tryReleaseReservation);
-        return deadlineNs;
+        return Math.min(unauthenticated.poll(nowNs), pollQueue.poll(nowNs));
     }
 
-    private final class ClientSocket implements SocketHandler, FrameHandler {
+    private final class ClientSocket implements SocketHandler, FrameHandler, Poller {
         private final FramedConnection connection;
+        private final PollQueue<ClientSocket>.Entry entry = pollQueue.addConnection(this);
         private final ClientConnection client;
         private final InputBudget.Reservation reservation;
         private boolean hasLoggedOn;
@@ -106,13 +94,14 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
 
         ClientSocket(FramedConnection connection, InetAddress remoteAddress) {
             this.connection = connection;
-            client = registry.openConnection(connection, connection.describeRemoteAddress());
+            client = registry.openConnection(connection, entry::requestPoll, connection.describeRemoteAddress());
             reservation = inputBudget.createReservation(remoteAddress, () -> loop.execute(this::closeOverBudget));
             connection.attach(loop.wrapHandler(this));
         }
 
         @Override
         public void onSelected() {
+            entry.requestPoll();
             try {
                 connection.poll(this);
             } catch (IOException e) {
@@ -146,10 +135,19 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
             return isHandled;
         }
 
-        long poll(long nowNs) {
-            if (isDetached()) {
-                return NO_DEADLINE;
+        @Override
+        public long poll(long nowNs) {
+            long deadlineNs = isDetached() ? NO_DEADLINE : pollClient(nowNs);
+            if (isPeerAuthenticated.getAsBoolean() || (connection.isClosed() && !client.hasPendingCalls())) {
+                reservation.close();
+                entry.removeConnection();
+            } else if (isDetached()) {
+                entry.requestPoll();
             }
+            return deadlineNs;
+        }
+
+        private long pollClient(long nowNs) {
             long deadlineNs;
             boolean wasFull;
             int flushCount = 0;
@@ -172,15 +170,6 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
 
         boolean isDetached() {
             return isPeer || connection.isClosed();
-        }
-
-        /** Returns whether the listener is done with the socket: it is a peer's, or it is closed and its calls have ended. */
-        boolean tryReleaseReservation() {
-            boolean isDone = isPeerAuthenticated.getAsBoolean() || (connection.isClosed() && !client.hasPendingCalls());
-            if (isDone) {
-                reservation.close();
-            }
-            return isDone;
         }
 
         boolean isAwaitingAuthentication() {
@@ -223,7 +212,13 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
             close();
         }
 
+        void closeUnauthenticated() {
+            connection.close();
+            entry.requestPoll();
+        }
+
         private void close() {
+            entry.requestPoll();
             connection.close();
             client.onDisconnected();
         }

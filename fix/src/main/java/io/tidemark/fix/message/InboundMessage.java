@@ -9,8 +9,6 @@ import java.time.LocalDate;
 import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.agrona.AsciiSequenceView;
 import org.agrona.DirectBuffer;
 
@@ -19,13 +17,15 @@ public final class InboundMessage {
     /** The result of {@link #getType} for a type of several characters. None of those is supported. */
     static final char OTHER_TYPE = '?';
 
-    private static final Pattern TIMESTAMP = Pattern.compile("\\d{8}-\\d\\d:\\d\\d:([0-5]\\d|60)(\\.\\d{1,12})?");
+    /** The longest timestamp, with 0 for any digit. A regular expression took a twentieth of a request's time. */
+    private static final String TIMESTAMP_PATTERN = "00000000-00:00:00.000000000000";
+
+    private static final int MAX_SECOND = 60;
 
     private static final int FRACTION_INDEX = "YYYYMMDD-HH:MM:SS.".length();
     private static final int MICROSECOND_DIGIT_COUNT = 6;
 
     public final MessageFields fields = new MessageFields();
-    private final Matcher timestampMatcher = TIMESTAMP.matcher("");
 
     public void parse(DirectBuffer encodedFields) {
         fields.parse(encodedFields, 0, encodedFields.capacity());
@@ -117,7 +117,7 @@ public final class InboundMessage {
     /** Returns a UTC timestamp as Unix time, without its fraction of a second. */
     public long getEpochSecond(int tag) throws InvalidFieldException {
         CharSequence value = getValue(tag);
-        if (!timestampMatcher.reset(value).matches()) {
+        if (!isTimestamp(value)) {
             throw createFormatError(tag, "must have the form YYYYMMDD-HH:MM:SS[.sss]");
         }
         try {
@@ -145,6 +145,17 @@ public final class InboundMessage {
 
     private static InvalidFieldException createFormatError(int tag, String problem) {
         return new InvalidFieldException(tag, SessionRejectReasonValues.IncorrectDataFormatForValue, problem);
+    }
+
+    private static boolean isTimestamp(CharSequence value) {
+        int length = value.length();
+        boolean isMatch =
+                length == FRACTION_INDEX - 1 || (length > FRACTION_INDEX && length <= TIMESTAMP_PATTERN.length());
+        for (int index = 0; index < length && isMatch; index++) {
+            char character = value.charAt(index);
+            isMatch = TIMESTAMP_PATTERN.charAt(index) == (character >= '0' && character <= '9' ? '0' : character);
+        }
+        return isMatch && parseInt(value, 15, 17) <= MAX_SECOND;
     }
 
     private static int parseInt(CharSequence digits, int start, int end) {

@@ -30,6 +30,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.ReferenceData;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -101,7 +102,7 @@ public final class Reports {
         order.status = OrdStatusValues.Rejected;
         FieldWriter report = beginReport(order, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
         addRejectReason(report, reason, text);
-        sendWithCopies(session, report);
+        sendWithCopies(session, order, report);
     }
 
     /** Rejects a new order that repeats {@code clOrdId}. The report has the state of the order that owns the id. */
@@ -109,7 +110,7 @@ public final class Reports {
         FieldWriter report =
                 beginReport(earlierOrder, clOrdId, ExecTypeValues.Rejected).addText(FIX44Tags.ExecID, createLocalId());
         addRejectReason(report, Reason.DUPLICATE_ORDER_ID, null);
-        sendWithCopies(session, report);
+        sendWithCopies(session, earlierOrder, report);
     }
 
     /** The report omits the order's terms, which a {@link FixOrder} cannot represent. */
@@ -120,7 +121,7 @@ public final class Reports {
                 .addText(FIX44Tags.ExecID, createLocalId())
                 .addInteger(FIX44Tags.OrdRejReason, OrdRejReasonValues.UnsupportedOrderCharacteristic)
                 .addText(FIX44Tags.Text, "tag " + tag + " or its value is not supported");
-        sendWithCopies(session, report);
+        sendWithCopies(session, order, report);
     }
 
     void sendStatus(FixSession session, FixOrder order, String routing, @Nullable CharSequence statusRequestId) {
@@ -195,11 +196,11 @@ public final class Reports {
     }
 
     /** The member's drop copies get no account event for {@code report}. */
-    private void sendWithCopies(FixSession session, FieldWriter report) {
+    private void sendWithCopies(FixSession session, FixOrder order, FieldWriter report) {
         sender.send(session, FIX44MsgTypes.ExecutionReport, report);
         markCopy(report);
         for (FixSession other : sessions.getSessions(session.member)) {
-            if (other.isDropCopy) {
+            if (other.isDropCopy && (other.userId == session.userId || hasAccount(other, order.account))) {
                 sender.send(other, FIX44MsgTypes.ExecutionReport, report);
             }
         }
@@ -213,6 +214,14 @@ public final class Reports {
                     .addChar(FIX44Tags.PartyIDSource, PartyIDSourceValues.Proprietary)
                     .addInteger(FIX44Tags.PartyRole, PartyRoleValues.ExecutingTrader);
         }
+    }
+
+    /** A user with all of its member's accounts also gets the rejects that name no valid one. */
+    private boolean hasAccount(FixSession session, String accountName) {
+        int account = lookup.getReferenceData().findAccount(accountName);
+        return account == ReferenceData.NOT_FOUND
+                ? lookup.getUsers().findAccounts(session.userId) == null
+                : lookup.getUsers().hasAccount(session.userId, account);
     }
 
     /** The routing fields are those of another session. */

@@ -10,6 +10,9 @@ public interface ConnectionListener {
     /** The connection sends the messages of {@code store} from {@code firstSeqNum} on, as they are appended. */
     default void onAttached(MessageStore store, long firstSeqNum) {}
 
+    /** The attached store has a new message. */
+    default void onMessageStored() {}
+
     /** The connection sends this inclusive range of the store again, with a gap fill up to {@code firstResentSeqNum}. */
     default void onResendRequested(long firstSeqNum, long firstResentSeqNum, long lastSeqNum) {}
 

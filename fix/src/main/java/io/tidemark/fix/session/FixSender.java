@@ -10,6 +10,7 @@ import io.tidemark.fix.state.FixSession;
 import io.tidemark.fix.store.FieldWriter;
 import io.tidemark.fix.store.MessageStore;
 import java.nio.ByteBuffer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers and stores the messages of all sessions, at the time of the current log entry. */
@@ -17,14 +18,19 @@ public final class FixSender {
     public final RoutingFields routingFields = new RoutingFields();
 
     private final FieldWriter body = new FieldWriter();
+    private final LongFunction<ConnectionListener> connections;
     private long logTimeNs;
     private long wallTimeMs;
-    private boolean hasSentInEntry;
+    private int entryMessageCount;
+
+    public FixSender(LongFunction<ConnectionListener> connections) {
+        this.connections = connections;
+    }
 
     public void beginEntry(long logTimeNs, long wallTimeUs) {
         this.logTimeNs = logTimeNs;
         wallTimeMs = wallTimeUs / 1_000;
-        hasSentInEntry = false;
+        entryMessageCount = 0;
     }
 
     public long getLogTimeNs() {
@@ -35,8 +41,8 @@ public final class FixSender {
         return wallTimeMs;
     }
 
-    public boolean hasSentInEntry() {
-        return hasSentInEntry;
+    public int getEntryMessageCount() {
+        return entryMessageCount;
     }
 
     public FieldWriter beginBody() {
@@ -61,8 +67,7 @@ public final class FixSender {
             session.delivery.lastFillSeqNum = session.store.getNextSeqNum();
         }
         session.store.append(type, wallTimeMs, encodedBody);
-        session.lastSendTimeNs = logTimeNs;
-        hasSentInEntry = true;
+        recordSend(session);
     }
 
     /** The response shows that the client is alive, and confirms every earlier message. */
@@ -89,8 +94,7 @@ public final class FixSender {
         }
         long lastSeqNum = store.getNextSeqNum() - 1;
         delivery.onRenumbered(logonSeqNum, lastSeqNum);
-        session.lastSendTimeNs = logTimeNs;
-        hasSentInEntry = true;
+        recordSend(session);
         return lastSeqNum - logonSeqNum;
     }
 
@@ -107,6 +111,12 @@ public final class FixSender {
                 .addText(FIX44Tags.Headline, headline)
                 .addInteger(FIX44Tags.NoLinesOfText, 1)
                 .addText(FIX44Tags.Text, text);
+    }
+
+    private void recordSend(FixSession session) {
+        session.lastSendTimeNs = logTimeNs;
+        entryMessageCount++;
+        connections.apply(session.connectionId).onMessageStored();
     }
 
     /** Returns null if every report of the range is retained. */

@@ -34,6 +34,8 @@ public final class SessionTable {
     private static final int EVICTION_DIVISOR = 256;
 
     private static final int MIN_RETENTION_PERCENT = 1;
+    /** A check of the limits visits every session, so it waits for one message for this many of them. The limits can be exceeded by those messages. */
+    private static final int SESSIONS_PER_MESSAGE = 2;
 
     // Beyond the first limit on a gateway, a client whose unconfirmed messages exceed the second gets a TestRequest at
     // once.
@@ -57,7 +59,10 @@ public final class SessionTable {
     private final ObjIntConsumer<FixSession> recentEviction = this::evictRecentBytes;
     private final ObjIntConsumer<FixSession> retiredIdEviction = this::evictRetiredIds;
     private final ObjIntConsumer<FixSession> filledIdEviction = this::evictFilledIds;
+    private int[] usages = {};
     private long lastClientId;
+    /** The messages since the latest check of the limits. */
+    private int uncheckedMessageCount;
 
     // Of the limits in FixLimits, as far as the replicas' memory allows.
     private int idPercent = 100;
@@ -133,8 +138,17 @@ public final class SessionTable {
         }
     }
 
+    public void endEntry(FixSender sender) {
+        uncheckedMessageCount += sender.getEntryMessageCount();
+        if (uncheckedMessageCount >= Math.max(1, sessions.size() / SESSIONS_PER_MESSAGE)) {
+            uncheckedMessageCount = 0;
+            requestConfirmations(sender);
+            enforceRetention();
+        }
+    }
+
     /** Keeps what live clients have read but not confirmed small, or it would displace messages that are not yet sent. */
-    public void requestConfirmations(FixSender sender) {
+    private void requestConfirmations(FixSender sender) {
         if (sumUsage(sessions, session -> session.store.getRecentByteCount()) <= CONFIRMATION_THRESHOLD_BYTES
                 || sumUsage(sessions, SessionTable::countUnconfirmedRecentBytes) <= CONFIRMATION_THRESHOLD_BYTES) {
             return;
@@ -224,6 +238,7 @@ public final class SessionTable {
         });
         output.writeInt(idPercent);
         output.writeInt(fillPercent);
+        output.writeInt(uncheckedMessageCount);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -239,6 +254,7 @@ public final class SessionTable {
         Snapshots.readEach(input, () -> resendCutoffTimesUs.put(input.readInt(), input.readLong()));
         idPercent = input.readInt();
         fillPercent = input.readInt();
+        uncheckedMessageCount = input.readInt();
     }
 
     private static int scaleLimit(int limit, int percent) {
@@ -374,27 +390,35 @@ public final class SessionTable {
         return totalUsage;
     }
 
-    private static void evictExcess(
+    private void evictExcess(
             List<FixSession> sessions,
             long limit,
             ToIntFunction<FixSession> usage,
             ObjIntConsumer<FixSession> eviction) {
-        long totalUsage = sumUsage(sessions, usage);
+        usages = usages.length < sessions.size() ? new int[2 * sessions.size()] : usages;
+        long totalUsage = 0;
+        for (int index = 0; index < sessions.size(); index++) {
+            usages[index] = usage.applyAsInt(sessions.get(index));
+            totalUsage += usages[index];
+        }
         while (totalUsage > limit) {
-            FixSession largest = findLargest(sessions, usage);
-            int previousUsage = usage.applyAsInt(largest);
-            eviction.accept(largest, Math.max(1, previousUsage / EVICTION_DIVISOR));
-            totalUsage -= previousUsage - usage.applyAsInt(largest);
+            int index = findLargestUsage(sessions.size());
+            eviction.accept(sessions.get(index), Math.max(1, usages[index] / EVICTION_DIVISOR));
+            totalUsage -= usages[index];
+            usages[index] = usage.applyAsInt(sessions.get(index));
+            totalUsage += usages[index];
         }
     }
 
-    private static FixSession findLargest(List<FixSession> sessions, ToIntFunction<FixSession> usage) {
-        FixSession largest = sessions.get(0);
-        for (int index = 1; index < sessions.size(); index++) {
-            if (usage.applyAsInt(sessions.get(index)) > usage.applyAsInt(largest)) {
-                largest = sessions.get(index);
+    private int findLargestUsage(int sessionCount) {
+        int largestIndex = 0;
+        int largestUsage = usages[0];
+        for (int index = 1; index < sessionCount; index++) {
+            if (usages[index] > largestUsage) {
+                largestIndex = index;
+                largestUsage = usages[index];
             }
         }
-        return largest;
+        return largestIndex;
     }
 }

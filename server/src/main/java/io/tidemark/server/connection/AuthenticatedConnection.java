@@ -150,6 +150,7 @@ final class AuthenticatedConnection implements Poller {
     /** A session ends with its term, because any suffix of its requests may have been lost. */
     void onStatusChange() {
         isStatusDue = true;
+        output.requestPoll();
         if (!service.getReplica().isLeader() || service.getReplica().getTerm() != sessionTerm) {
             closeSession(false);
         }
@@ -254,6 +255,7 @@ final class AuthenticatedConnection implements Poller {
 
     private void openSession(LogonOptions options, boolean isLeader) {
         isConfirmingLeadership = false;
+        output.requestPoll();
         if (isClosed || !isLeader) {
             isStatusDue = true;
             return;

@@ -45,9 +45,10 @@ public final class ClientConnection implements FrameHandler, Poller {
     private long pendingCallBytes;
     private boolean isBlocked;
 
-    ClientConnection(ClientRegistry registry, FrameSink sink, String remoteAddress, NanoClock clock) {
+    ClientConnection(
+            ClientRegistry registry, FrameSink sink, Runnable pollRequester, String remoteAddress, NanoClock clock) {
         this.registry = registry;
-        this.output = new ClientOutput(sink);
+        this.output = new ClientOutput(sink, pollRequester);
         this.remoteAddress = remoteAddress;
         this.clock = clock;
         idleTimeoutNs = MILLISECONDS.toNanos(registry.getIdleTimeoutMs());
@@ -70,6 +71,7 @@ public final class ClientConnection implements FrameHandler, Poller {
             lastActiveNs = nowNs;
         }
         progressCount += isBlocked ? 0 : 1;
+        output.requestPoll();
         return !isBlocked;
     }
 
@@ -126,6 +128,7 @@ public final class ClientConnection implements FrameHandler, Poller {
 
     void addPendingCallBytes(long byteCount) {
         pendingCallBytes += byteCount;
+        output.requestPoll();
     }
 
     public boolean isClosing() {

@@ -80,9 +80,9 @@ public final class ClientRegistry implements Poller {
         violationLog = new ThrottledLog(ClientRegistry.class, clock);
     }
 
-    /** Starts the protocol on a new connection. {@code remoteAddress} is for log messages. */
-    public ClientConnection openConnection(FrameSink sink, String remoteAddress) {
-        return new ClientConnection(this, sink, remoteAddress, clock);
+    /** Starts the protocol on a new connection. {@code pollRequester} has it polled after this registry, and {@code remoteAddress} is for log messages. */
+    public ClientConnection openConnection(FrameSink sink, Runnable pollRequester, String remoteAddress) {
+        return new ClientConnection(this, sink, pollRequester, remoteAddress, clock);
     }
 
     @Override
@@ -93,6 +93,7 @@ public final class ClientRegistry implements Poller {
             LOG.info("{} in {}", topology.nodes().get(node).name(), statusReporter);
         }
         closeRevokedConnections();
+        service.notifySessions();
         return service.submitDeferredCommands() ? nowNs : authenticator.importUsers(nowNs);
     }
 

@@ -14,8 +14,10 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,14 @@ public final class EventStream {
     private @Nullable Subscription unchargedHolder;
 
     private final List<Subscription> subscriptions = new ArrayList<>();
+    /** Caches the subscriptions whose scope includes a member. */
+    private final Int2ObjectHashMap<Subscription[]> subscriptionsByMember = new Int2ObjectHashMap<>();
+
+    private final IntFunction<Subscription[]> subscriptionSelector = this::selectSubscriptions;
+    /** No idle subscription has an unsent event before this position. */
+    private long notifiedPosition;
+
+    private int idleCount;
     private int reservedChunkBytes;
     private int archiveReaderCount;
 
@@ -81,11 +91,38 @@ public final class EventStream {
         archiveExecutor = new FairExecutor(worker.background());
     }
 
+    /** {@code pollRequester} runs when the subscription needs a poll. The members of {@code scope} must not change. */
     public Subscription subscribe(
-            long position, Principal user, AccountScope scope, FrameSink sink, EventObserver observer) {
-        var subscription = new Subscription(position, user, scope, sink, observer);
+            long position,
+            Principal user,
+            AccountScope scope,
+            FrameSink sink,
+            Runnable pollRequester,
+            EventObserver observer) {
+        var subscription = new Subscription(position, user, scope, sink, pollRequester, observer);
         subscriptions.add(subscription);
+        subscriptionsByMember.clear();
         return subscription;
+    }
+
+    /** Requests a poll of each idle subscription whose members have new events. The others need not read those events. */
+    public void notifySubscriptions() {
+        if (notifiedPosition < ring.getStartPosition()) {
+            subscriptions.forEach(subscription -> subscription.resumeAt(notifiedPosition));
+        }
+        for (; idleCount > 0 && notifiedPosition < ring.getEndPosition(); notifiedPosition++) {
+            for (Subscription subscription :
+                    subscriptionsByMember.computeIfAbsent(ring.getMember(notifiedPosition), subscriptionSelector)) {
+                subscription.resumeAt(notifiedPosition);
+            }
+        }
+        notifiedPosition = ring.getEndPosition();
+    }
+
+    private Subscription[] selectSubscriptions(int member) {
+        return subscriptions.stream()
+                .filter(subscription -> subscription.scope.includesMember(member))
+                .toArray(Subscription[]::new);
     }
 
     /**
@@ -103,6 +140,7 @@ public final class EventStream {
         private final Principal user;
         private final AccountScope scope;
         private final FrameSink sink;
+        private final Runnable pollRequester;
         private final EventObserver observer;
         private final Queue<byte[]> chunkFrames = new ArrayDeque<>();
         private long position;
@@ -116,6 +154,9 @@ public final class EventStream {
         /** Of the repair that was started at the current position, if any. */
         private @Nullable BooleanSupplier isRepairFinished;
 
+        /** Whether all events are sent, so that {@link #position} follows {@link #notifiedPosition}. */
+        private boolean isIdle;
+
         private boolean isArchiveReader;
         private boolean isAwaitingChunk;
         private boolean needsOversizeChunk;
@@ -123,8 +164,14 @@ public final class EventStream {
         private long queuedByteCount;
 
         private Subscription(
-                long position, Principal user, AccountScope scope, FrameSink sink, EventObserver observer) {
+                long position,
+                Principal user,
+                AccountScope scope,
+                FrameSink sink,
+                Runnable pollRequester,
+                EventObserver observer) {
             this.user = user;
+            this.pollRequester = pollRequester;
             this.position = position;
             this.sentPosition = position;
             this.scope = scope;
@@ -134,6 +181,35 @@ public final class EventStream {
 
         @Override
         public long poll(long nowNs) {
+            skipForeignEvents();
+            if (isIdle) {
+                return NO_DEADLINE;
+            }
+            long deadlineNs = sendEvents(nowNs);
+            isIdle = position == ring.getEndPosition() && chunkFrames.isEmpty() && !isArchiveReader;
+            if (isIdle) {
+                idleCount++;
+            } else {
+                pollRequester.run();
+            }
+            return deadlineNs;
+        }
+
+        private void skipForeignEvents() {
+            notifySubscriptions();
+            position = isIdle ? notifiedPosition : position;
+        }
+
+        private void resumeAt(long firstPosition) {
+            if (isIdle) {
+                isIdle = false;
+                idleCount--;
+                position = firstPosition;
+                pollRequester.run();
+            }
+        }
+
+        private long sendEvents(long nowNs) {
             while (!chunkFrames.isEmpty() && sink.canSend()) {
                 byte[] frame = chunkFrames.remove();
                 queuedByteCount -= frame.length;
@@ -165,6 +241,7 @@ public final class EventStream {
 
         /** Returns whether the sink has taken all of the client's events before {@code endPosition}. */
         public boolean hasSentEvents(long endPosition) {
+            skipForeignEvents();
             return position >= endPosition && chunkFrames.isEmpty();
         }
 
@@ -175,16 +252,19 @@ public final class EventStream {
 
         /** Returns whether the next event has left the ring, so that {@link #poll} would read the archive. */
         public boolean isBehindRing() {
+            skipForeignEvents();
             return position < ring.getStartPosition();
         }
 
         /** Returns whether the client is so far behind that the responses to further requests could push it off the ring. */
         public boolean isLagging() {
+            skipForeignEvents();
             return ring.getEndPosition() - position > ring.getCapacity() / 4;
         }
 
         /** Reports the progress over other members' events, so that a quiet member later resumes within the ring. */
         public void sendPosition() {
+            skipForeignEvents();
             if (position > sentPosition && chunkFrames.isEmpty() && sink.canSend()) {
                 sendBatch();
             }
@@ -192,7 +272,10 @@ public final class EventStream {
 
         public void close() {
             isClosed = true;
+            idleCount -= isIdle ? 1 : 0;
+            isIdle = false;
             subscriptions.remove(this);
+            subscriptionsByMember.clear();
             if (!isAwaitingChunk) {
                 leaveArchive();
             }
@@ -209,6 +292,7 @@ public final class EventStream {
         }
 
         private void saveEventsBefore(long endPosition) {
+            skipForeignEvents();
             if (isAwaitingChunk || isBehindRing() || !sink.canSend()) {
                 return;
             }

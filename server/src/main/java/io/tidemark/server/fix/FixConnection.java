@@ -16,6 +16,7 @@ import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.FixInputEncoder;
 import io.tidemark.server.access.Authenticator;
 import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.loop.Poller;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.admission.RateLimiter;
@@ -57,6 +58,7 @@ public final class FixConnection implements ConnectionListener {
     private @Nullable Sender user;
     private @Nullable SessionOutput sessionOutput;
     private final ByteBuffer output;
+    private final Runnable pollRequester;
     private boolean hasSubmittedLogon;
     private long checkedTokenVersion;
     private long remainderLength;
@@ -66,21 +68,23 @@ public final class FixConnection implements ConnectionListener {
     private long logonSeqNum;
 
     /** The gateway reads the user's current accounts from its own state. */
-    private record Sender(User user, Principal principal, CommandGate gate) {
+    private record Sender(User user, Principal principal, CommandGate gate, ReportScope scope) {
         @Override
         public String toString() {
             return user.getQualifiedName();
         }
     }
 
-    /** The connection appends to {@code output}, from which its owner removes what the socket takes. */
+    /** The connection appends to {@code output}, from which its owner removes what the socket takes. It runs {@code pollRequester} when it has something to send or to submit. */
     public FixConnection(
             long id,
             GatewayService service,
             Authenticator authenticator,
             MessageParser parser,
             Consumer<String> refusalLog,
-            ByteBuffer output) {
+            ByteBuffer output,
+            Runnable pollRequester) {
+        this.pollRequester = pollRequester;
         this.id = id;
         this.service = service;
         this.authenticator = authenticator;
@@ -146,7 +150,9 @@ public final class FixConnection implements ConnectionListener {
         if (sessionOutput == null) {
             return false;
         }
-        sessionOutput.writeMessages(output, service.getWallTimeMs());
+        if (sessionOutput.hasMessage()) {
+            sessionOutput.writeMessages(output, service.getWallTimeMs());
+        }
         if (sessionOutput.hasFallenBehind()) {
             onRefused("messages were evicted before the client had read them");
             return false;
@@ -157,9 +163,11 @@ public final class FixConnection implements ConnectionListener {
     /** Submits the messages that wait for the window, and returns when to call again. */
     long poll(long nowNs) {
         closeIfRevoked();
-        return Math.min(
-                rateLimiter.getDeadlineNs(nowNs),
-                user == null ? Long.MAX_VALUE : user.gate().poll(nowNs));
+        long gateDeadlineNs = user == null ? Poller.NO_DEADLINE : user.gate().poll(nowNs);
+        if (gateDeadlineNs != Poller.NO_DEADLINE) {
+            pollRequester.run();
+        }
+        return Math.min(rateLimiter.getDeadlineNs(nowNs), gateDeadlineNs);
     }
 
     long getQueuedByteCount() {
@@ -176,16 +184,25 @@ public final class FixConnection implements ConnectionListener {
         }
         isClosing = true;
         sessionOutput = null;
+        pollRequester.run();
     }
 
     @Override
     public void onAttached(MessageStore store, long firstSeqNum) {
-        sessionOutput = new SessionOutput(store, requireNonNull(framer), firstSeqNum);
+        sessionOutput = new SessionOutput(
+                store, requireNonNull(framer), requireNonNull(user).scope(), firstSeqNum);
+        pollRequester.run();
+    }
+
+    @Override
+    public void onMessageStored() {
+        pollRequester.run();
     }
 
     @Override
     public void onResendRequested(long firstSeqNum, long firstResentSeqNum, long lastSeqNum) {
         requireNonNull(sessionOutput).addResend(firstSeqNum, firstResentSeqNum, lastSeqNum);
+        pollRequester.run();
     }
 
     @Override
@@ -230,8 +247,11 @@ public final class FixConnection implements ConnectionListener {
 
     @Override
     public void onDetached() {
-        requireNonNull(sessionOutput).writeMessages(output, service.getWallTimeMs());
         remainingHeartbeatCount = MAX_FINAL_HEARTBEAT_COUNT;
+        closeIfRevoked();
+        if (sessionOutput != null) {
+            sessionOutput.writeMessages(output, service.getWallTimeMs());
+        }
         close();
     }
 
@@ -254,7 +274,7 @@ public final class FixConnection implements ConnectionListener {
         if (user != null && checkedTokenVersion != authenticator.getVersion()) {
             checkedTokenVersion = authenticator.getVersion();
             try {
-                authenticator.refreshUser(user.user());
+                user.scope().setUser(authenticator.refreshUser(user.user()));
             } catch (ProtocolViolationException cause) {
                 remainingHeartbeatCount = 0;
                 onRefused(String.valueOf(cause.getMessage()));
@@ -277,7 +297,11 @@ public final class FixConnection implements ConnectionListener {
         int seqNumIndex = logon.findIndex(FIX44Tags.MsgSeqNum, 0);
         logonSeqNum = seqNumIndex < 0 ? 0 : Math.max(0, logon.parseNumber(seqNumIndex));
         Principal principal = Principal.createFor(holder);
-        return new Sender(holder, principal, service.openGate(principal, /* listener= */ null));
+        return new Sender(
+                holder,
+                principal,
+                service.openGate(principal, /* listener= */ null),
+                new ReportScope(holder, service::getReferenceData, parser.getFields()));
     }
 
     private void checkUsername(Sender sender, MessageFields logon) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.net.Tls;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.access.Authenticator;
+import io.tidemark.server.connection.PollQueue;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
@@ -16,8 +17,6 @@ import io.tidemark.server.session.GatewayService;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
 import java.security.SecureRandom;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -43,8 +42,9 @@ public final class FixListener implements Poller, AutoCloseable {
     private final MessageParser parser = new MessageParser();
     private final SecureRandom random = new SecureRandom();
     private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
-    private final List<FixSocket> sockets = new ArrayList<>();
+    private final PollQueue<FixSocket> sockets = new PollQueue<>();
     private @Nullable TcpListener tcpListener;
+    private long checkedTokenVersion;
     private long listeningTerm;
     private long bindTimeNs;
 
@@ -65,7 +65,7 @@ public final class FixListener implements Poller, AutoCloseable {
     }
 
     public boolean hasConnections() {
-        return !sockets.isEmpty();
+        return sockets.getConnectionCount() > 0;
     }
 
     @Override
@@ -74,28 +74,24 @@ public final class FixListener implements Poller, AutoCloseable {
         if (tcpListener != null && !(replica.isLeader() && replica.getTerm() == listeningTerm)) {
             tcpListener.close();
             tcpListener = null;
-            sockets.forEach(FixSocket::close);
-            sockets.clear();
+            sockets.listConnections().forEach(FixSocket::close);
             // The selector releases a closed socket in its next selection.
             return nowNs;
         }
         if (tcpListener == null) {
             return replica.isLeader() ? tryListen(nowNs) : NO_DEADLINE;
         }
-        long deadlineNs = Math.min(tcpListener.poll(nowNs), unauthenticated.poll(nowNs));
-        for (int index = 0; index < sockets.size(); index++) {
-            deadlineNs = Math.min(deadlineNs, sockets.get(index).poll(nowNs));
+        if (checkedTokenVersion != authenticator.getVersion()) {
+            checkedTokenVersion = authenticator.getVersion();
+            sockets.requestAllPolls();
         }
-        sockets.removeIf(FixSocket::isClosed);
-        // Blocked connections take turns when the log has room again.
-        Collections.rotate(sockets, 1);
-        return deadlineNs;
+        return Math.min(Math.min(tcpListener.poll(nowNs), unauthenticated.poll(nowNs)), sockets.poll(nowNs));
     }
 
     /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
     @Override
     public void close() {
-        sockets.forEach(FixSocket::releaseReservation);
+        sockets.listConnections().forEach(FixSocket::releaseReservation);
     }
 
     private long tryListen(long nowNs) {
@@ -115,7 +111,7 @@ public final class FixListener implements Poller, AutoCloseable {
     private void acceptConnection(SocketChannel channel) throws IOException {
         int guaranteedCount = FixLimits.GUARANTEED_SESSIONS_PER_MEMBER
                 * service.getReferenceData().getMemberCount();
-        if (sockets.size() >= MAX_SOCKET_COUNT + guaranteedCount) {
+        if (sockets.getConnectionCount() >= MAX_SOCKET_COUNT + guaranteedCount) {
             channel.close();
             return;
         }
@@ -124,17 +120,19 @@ public final class FixListener implements Poller, AutoCloseable {
                 Transport.accept(channel, tlsContext, List.of(Tls.PROTOCOL, Tls.PREVIOUS_PROTOCOL), loop.getSelector());
         var socket = new FixSocket(
                 transport,
-                output -> new FixConnection(
+                sockets,
+                (output, pollRequester) -> new FixConnection(
                         id,
                         service,
                         authenticator,
                         parser,
                         cause -> log.logWarning("closed a FIX connection with {}", cause),
-                        output));
+                        output,
+                        pollRequester));
         transport.attach(loop.wrapHandler(socket));
-        sockets.add(socket);
         socket.reserveMemory(
-                inputBudget.createReservation(channel.socket().getInetAddress(), () -> loop.execute(socket::close)),
+                inputBudget.createReservation(
+                        channel.socket().getInetAddress(), () -> loop.execute(socket::closeOverBudget)),
                 tlsContext != null);
         unauthenticated.addConnection(socket, socket::isAwaitingLogon, loop.nanoTime());
     }

@@ -2,13 +2,14 @@ package io.tidemark.server.fix;
 
 import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.net.Transport;
+import io.tidemark.server.connection.PollQueue;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import org.agrona.CloseHelper;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     private final ByteBuffer output = ByteBuffer.allocate(BUFFER_LENGTH);
     private final Transport transport;
     private final FixConnection connection;
+    private final PollQueue<FixSocket>.Entry entry;
     private InputBudget.@Nullable Reservation reservation;
     private long bufferBytes;
     private boolean isReading = true;
@@ -33,9 +35,14 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     private boolean isSelected;
     private boolean isClosed;
 
-    FixSocket(Transport transport, Function<ByteBuffer, FixConnection> connectionFactory) {
+    /** {@code connectionFactory} takes the output buffer and the poll requester. */
+    FixSocket(
+            Transport transport,
+            PollQueue<FixSocket> pollQueue,
+            BiFunction<ByteBuffer, Runnable, FixConnection> connectionFactory) {
         this.transport = transport;
-        connection = connectionFactory.apply(output);
+        entry = pollQueue.addConnection(this);
+        connection = connectionFactory.apply(output, entry::requestPoll);
     }
 
     /** Charges the socket to {@code newReservation}, or closes it. */
@@ -44,6 +51,13 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
         // The third buffer is the connection's command and header.
         bufferBytes = 3L * BUFFER_LENGTH + (hasTls ? InputBudget.TLS_BYTES : 0);
         if (!newReservation.tryResize(bufferBytes)) {
+            closeOverBudget();
+        }
+    }
+
+    void closeOverBudget() {
+        if (!isClosed) {
+            connection.onRefused(InputBudget.EXHAUSTION_MESSAGE);
             close();
         }
     }
@@ -56,13 +70,10 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
         return !isClosed && !connection.isAuthenticated();
     }
 
-    boolean isClosed() {
-        return isClosed;
-    }
-
     @Override
     public void onSelected() {
         isSelected = true;
+        entry.requestPoll();
     }
 
     /** Asks for another iteration at once if it has submitted a message, so that the replica appends it. */
@@ -81,6 +92,9 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
             boolean hasMoreOutput = writeOutput(nowNs);
             isSelected = false;
             transport.setInterest(isReading, isWriteBlocked);
+            if (!isReading || isWriteBlocked) {
+                entry.requestPoll();
+            }
             if (connection.isClosing() && closeTimeNs == NO_DEADLINE) {
                 closeTimeNs = nowNs + CLOSE_TIMEOUT_NS;
                 return nowNs;
@@ -96,6 +110,7 @@ final class FixSocket implements SocketHandler, Poller, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        entry.removeConnection();
         releaseReservation();
         transport.sendClosingAlert();
         transport.close();

@@ -22,6 +22,7 @@ final class SessionOutput {
 
     private final MessageStore store;
     private final MessageFramer framer;
+    private final ReportScope scope;
     private final FieldWriter gapFill = new FieldWriter();
     private final StoredMessage message = new StoredMessage();
     private long nextSeqNum;
@@ -49,7 +50,8 @@ final class SessionOutput {
 
     private boolean hasUnannouncedLoss;
 
-    SessionOutput(MessageStore store, MessageFramer framer, long firstSeqNum) {
+    SessionOutput(MessageStore store, MessageFramer framer, ReportScope scope, long firstSeqNum) {
+        this.scope = scope;
         this.store = store;
         this.framer = framer;
         nextSeqNum = firstSeqNum;
@@ -104,6 +106,10 @@ final class SessionOutput {
                     // QuickFIX C++ would count the Logout in place of the first skipped report.
                     continue;
                 }
+                if (!scope.includesMessage(message)) {
+                    writeGapFill(seqNum, nextSeqNum, output, wallTimeMs);
+                    continue;
+                }
                 boolean isLate = wallTimeMs - message.getSendingTimeMs() > MAX_SENDING_DELAY_MS;
                 framer.beginHeader(message.getType(), seqNum, isLate ? wallTimeMs : message.getSendingTimeMs());
                 framer.writeMessage(message.getBody(), output);
@@ -118,19 +124,23 @@ final class SessionOutput {
         if (skipsUnannouncedEviction(Math.max(seqNum, minResentSeqNum), gapEndSeqNum)) {
             hasUnannouncedLoss = true;
         } else if (gapEndSeqNum > seqNum) {
-            framer.beginDuplicateHeader(FIX44MsgTypes.SequenceReset, seqNum, wallTimeMs, wallTimeMs);
-            framer.writeMessage(
-                    gapFill.begin()
-                            .addChar(FIX44Tags.GapFillFlag, 'Y')
-                            .addInteger(FIX44Tags.NewSeqNo, gapEndSeqNum)
-                            .encode(),
-                    output);
+            writeGapFill(seqNum, gapEndSeqNum, output, wallTimeMs);
             resendSeqNum = gapEndSeqNum;
         } else {
             store.readNext(resendSeqNum++, message);
             framer.beginDuplicateHeader(message.getType(), seqNum, message.getSendingTimeMs(), wallTimeMs);
             framer.writeMessage(message.getBody(), output);
         }
+    }
+
+    private void writeGapFill(long seqNum, long endSeqNum, ByteBuffer output, long wallTimeMs) {
+        framer.beginDuplicateHeader(FIX44MsgTypes.SequenceReset, seqNum, wallTimeMs, wallTimeMs);
+        framer.writeMessage(
+                gapFill.begin()
+                        .addChar(FIX44Tags.GapFillFlag, 'Y')
+                        .addInteger(FIX44Tags.NewSeqNo, endSeqNum)
+                        .encode(),
+                output);
     }
 
     /** The range is exclusive at its end. */
@@ -141,11 +151,12 @@ final class SessionOutput {
                         < Math.min(endSeqNum, store.getLastEvictedFillSeqNum() + 1);
     }
 
-    /** Returns the number behind the evicted and administrative messages with which the range starts. */
+    /** Returns the number behind the evicted, administrative and withheld messages with which the range starts. */
     private long findGapEnd() {
         long seqNum = store.readNext(Math.max(resendSeqNum, minResentSeqNum), message);
         long endSeqNum = Math.min(resendEndSeqNum, seqNum + MAX_SKIPPED_COUNT);
-        while (seqNum < endSeqNum && SKIPPED_TYPES.indexOf(message.getType()) >= 0) {
+        while (seqNum < endSeqNum
+                && (SKIPPED_TYPES.indexOf(message.getType()) >= 0 || !scope.includesMessage(message))) {
             seqNum = store.readNext(seqNum + 1, message);
         }
         return Math.min(seqNum, resendEndSeqNum);

@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.protocol.wire.RequestResultEncoder;
 import io.tidemark.server.config.tuning.Setting;
+import io.tidemark.server.loop.Poller;
 import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.admission.RateLimiter;
 import io.tidemark.server.session.client.Client;
@@ -141,7 +142,11 @@ final class BatchIntake {
         while (!unsentResults.isEmpty() && unsentResults.peekLong() < firstUnappliedId && output.canSend()) {
             sendResult(unsentResults.removeLong(), Reason.get((short) unsentResults.removeLong()));
         }
-        return Math.min(gate.poll(nowNs), rateLimiter.getDeadlineNs(nowNs));
+        long gateDeadlineNs = gate.poll(nowNs);
+        if (firstUnappliedId < firstUnsubmittedId || gateDeadlineNs != Poller.NO_DEADLINE) {
+            output.requestPoll();
+        }
+        return Math.min(gateDeadlineNs, rateLimiter.getDeadlineNs(nowNs));
     }
 
     /** Sends the result of a committed request, if it is this client's. */
@@ -176,6 +181,7 @@ final class BatchIntake {
             heldResults.addLong(service.getEventPosition());
             heldResults.addLong(requestId);
             heldResults.addLong(reason.value());
+            output.requestPoll();
         } else {
             writeResult(requestId, reason);
         }

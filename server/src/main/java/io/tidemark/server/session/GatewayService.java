@@ -217,6 +217,11 @@ public final class GatewayService extends RoleService {
         submitDeferredCommands();
     }
 
+    @Override
+    public void notifySessions() {
+        eventStream.notifySubscriptions();
+    }
+
     public boolean hasDeferredCommands() {
         return !deferredCommands.isEmpty();
     }

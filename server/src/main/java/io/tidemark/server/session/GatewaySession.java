@@ -65,6 +65,7 @@ final class GatewaySession implements Session {
                         client.options().schemaVersion() <= EarlierClientSink.MAX_SCHEMA_VERSION
                                 ? new EarlierClientSink(client.output())
                                 : new UserNameSink(client.output(), service::getGateway),
+                        client.output()::requestPoll,
                         latencyRecorder);
         events.setSendIntervalNs(
                 client.options().isDropCopy() && !client.identity().isMember() ? EXCHANGE_SEND_INTERVAL_NS : 0);

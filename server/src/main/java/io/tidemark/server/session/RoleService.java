@@ -184,6 +184,9 @@ public abstract sealed class RoleService permits GatewayService, EngineService, 
         return 0;
     }
 
+    /** Requests a poll of each session that has new events. */
+    public void notifySessions() {}
+
     /** Submits the node's own commands that are waiting for the log, and returns whether it submitted any. */
     public boolean submitDeferredCommands() {
         return false;

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class EventStreamTest {
@@ -40,6 +41,29 @@ class EventStreamTest {
     private long nowNs;
     private int readCount;
     private boolean canReplay = true;
+
+    @Test
+    void idleSubscriptionIsPolledOnlyForItsMembersAndPassesTheOthersEvents() {
+        var client = new Client("ALPHA", /* memberIndex= */ 1);
+        pollClients(1);
+
+        for (int count = 0; count < 3 * ring.getCapacity(); count++) {
+            appendEvent(/* member= */ 0);
+        }
+        assertThat(client.pollRequestCount).isZero();
+        appendEvent(/* member= */ 1);
+        assertThat(client.pollRequestCount).isOne();
+        pollClients(1);
+
+        assertThat(client.frameCount).isOne();
+        assertThat(readCount).isZero();
+    }
+
+    private void appendEvent(int member) {
+        var event = new UnsafeBuffer(new byte[EventRing.EVENT_LENGTH]);
+        ring.appendEvent(ring.getEndPosition(), member, event, 0, event.capacity());
+        stream.notifySubscriptions();
+    }
 
     @Test
     void stalledSessionsOfAMemberHoldOneCopyOfItsStateAndDelayNoOtherMember() {
@@ -147,15 +171,22 @@ class EventStreamTest {
         final EventStream.Subscription events;
         int frameLimit = 1;
         int frameCount;
+        int pollRequestCount;
 
         Client(String member) {
+            this(member, /* memberIndex= */ 0);
+        }
+
+        Client(String member, int memberIndex) {
             events = stream.subscribe(
                     0,
                     new Principal(member, UserRole.MEMBER),
                     new Identity(
-                            List.of(new User(UserIds.NO_MEMBER, null, member, AccessRole.READ_ONLY, null, "")),
+                            List.of(new User(
+                                    UserIds.createId(memberIndex, 0), member, member, AccessRole.MEMBER, null, "")),
                             /* isApiSession= */ false),
                     this,
+                    () -> pollRequestCount++,
                     (buffer, offset, timeNs) -> {});
             clients.add(this);
         }

@@ -12,6 +12,8 @@ import io.tidemark.protocol.user.AccessRole;
 import io.tidemark.protocol.user.Tokens;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.server.connection.PollQueue;
+import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.session.GatewayService;
 import io.tidemark.server.session.SimulatedServers;
 import java.io.IOException;
@@ -53,6 +55,7 @@ class FixConnectionTest {
     private final List<String> refusals = new ArrayList<>();
 
     private final class Client {
+        boolean isPollRequested;
         final ByteBuffer input = ByteBuffer.allocate(1 << 20).flip();
         final ByteBuffer output = ByteBuffer.allocate(1 << 13);
         final SimulatedServers.Server leader = servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY));
@@ -62,7 +65,8 @@ class FixConnectionTest {
                 leader.authenticator(),
                 new MessageParser(),
                 refusals::add,
-                output);
+                output,
+                () -> isPollRequested = true);
 
         /** Returns false on back pressure. */
         boolean sendText(String text) {
@@ -77,7 +81,8 @@ class FixConnectionTest {
             servers.runUntil(() -> sendText(""));
             servers.runFor(Duration.ofMillis(10));
             StringBuilder received = new StringBuilder();
-            for (boolean hasMore = true; hasMore; output.clear()) {
+            for (boolean hasMore = isPollRequested; hasMore; output.clear()) {
+                isPollRequested = false;
                 hasMore = connection.writeMessages(servers.getTimeNs());
                 received.append(ISO_8859_1.decode(output.flip()));
             }
@@ -297,17 +302,13 @@ class FixConnectionTest {
     @ValueSource(booleans = {false, true})
     void socketWritesTheClosingMessagesOnlyAfterTheCommit(boolean commits) throws IOException {
         SimulatedServers.Server leader = servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY));
-        var service = (GatewayService) leader.service();
         try (var selector = Selector.open();
                 var listener =
                         ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
                 var client = SocketChannel.open(listener.getLocalAddress())) {
             String text = formatLogon(1) + formatOrder(2) + formatMessage("5", 3, "");
             client.write(ISO_8859_1.encode(text.replace('|', '\1')));
-            try (var socket = new FixSocket(
-                    Transport.accept(listener.accept(), null, List.of(), selector),
-                    output -> new FixConnection(
-                            1, service, leader.authenticator(), new MessageParser(), refusals::add, output))) {
+            try (FixSocket socket = acceptSocket(listener, selector, leader)) {
                 servers.runFor(Duration.ofMillis(10));
                 servers.pauseFollowers(SimulatedServers.GATEWAY);
                 selector.select();
@@ -588,6 +589,77 @@ class FixConnectionTest {
         servers.executeCommand(new Command.ChangeUser("ALPHA", "alice", AccessRole.VIEWER, null, null));
         assertThat(alice.exchangeText(formatOrder(8))).isEmpty();
         assertThat(refusals).singleElement().asString().contains("ALPHA/alice", "role has changed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void storedReportsOfALostAccountAreReplacedByGapFills(boolean resets) {
+        addTraders();
+        servers.addUser("ALPHA", "carol", AccessRole.TRADER, "A1", "A3");
+        Client carol = logOnUser("carol", "");
+        carol.exchangeText(formatOrder(2)
+                + formatMessage("G", 3, "11=3|41=2|" + ORDER_TERMS.replace("38=1", "38=0"))
+                + formatMessage("D", 4, "11=4|" + ORDER_TERMS.replace("A1", "A3")));
+        carol.connection.close();
+        servers.executeCommand(new Command.ChangeUser("ALPHA", "carol", null, List.of("A3"), null));
+
+        List<String> messages = new Client()
+                .exchangeText(
+                        resets
+                                ? formatUserLogon("carol", "141=Y|")
+                                : formatMessage("A", 5, "98=0|108=30|554=carol|") + formatMessage("2", 6, "7=2|16=4|"));
+
+        assertThat(messages).noneMatch(message -> message.contains("=A1"));
+        assertThat(messages).last().asString().contains("|34=4|", "|37=A3:");
+        assertThat(messages.get(1)).contains("|35=4|", "|34=2|", "|123=Y|");
+        assertThat(messages.get(messages.size() - 2)).contains("|35=4|", "|36=4|");
+    }
+
+    @Test
+    void dropCopyGetsNoSessionRejectOfAnotherAccount() {
+        addTraders();
+        servers.addUser("ALPHA", "vera", AccessRole.VIEWER, "A3");
+        Client vera = logOnUser("vera", "9406=Y|");
+        Client member = logOn();
+        String ownTerms = ORDER_TERMS.replace("A1", "A3");
+
+        member.exchangeText(formatOrder(2)
+                + formatMessage("D", 3, "11=2|" + ORDER_TERMS)
+                + formatMessage("D", 4, "11=4|" + ORDER_TERMS.replace("A1", "A2")));
+        assertThat(vera.exchangeText("")).isEmpty();
+
+        member.exchangeText(formatMessage("D", 5, "11=5|" + ownTerms) + formatMessage("D", 6, "11=5|" + ownTerms));
+        assertThat(vera.exchangeText("")).hasSize(2).last().asString().contains("|1=A3|", "|103=6|");
+    }
+
+    @Test
+    void socketWithoutMemoryLogsWhyItCloses() throws IOException {
+        SimulatedServers.Server leader = servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY));
+        try (var selector = Selector.open();
+                var listener =
+                        ServerSocketChannel.open().bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+                var client = SocketChannel.open(listener.getLocalAddress());
+                FixSocket socket = acceptSocket(listener, selector, leader)) {
+            socket.reserveMemory(new InputBudget(1_000, 1).createReservation("address", () -> {}), /* hasTls= */ false);
+
+            assertThat(client.socket().getInputStream().readAllBytes()).isEmpty();
+            assertThat(refusals).singleElement().asString().contains(InputBudget.EXHAUSTION_MESSAGE);
+        }
+    }
+
+    private FixSocket acceptSocket(ServerSocketChannel listener, Selector selector, SimulatedServers.Server leader)
+            throws IOException {
+        return new FixSocket(
+                Transport.accept(listener.accept(), null, List.of(), selector),
+                new PollQueue<>(),
+                (output, pollRequester) -> new FixConnection(
+                        1,
+                        (GatewayService) leader.service(),
+                        leader.authenticator(),
+                        new MessageParser(),
+                        refusals::add,
+                        output,
+                        pollRequester));
     }
 
     @Test

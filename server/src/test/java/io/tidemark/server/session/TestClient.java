@@ -16,6 +16,7 @@ import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.UserNameDecoder;
 import io.tidemark.server.connection.ClientConnection;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.loop.Poller;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,11 +51,13 @@ public final class TestClient implements FrameSink {
     private final Map<Short, String> namesByNumber = new HashMap<>();
     private long sentRequestCount;
     private long lastOrderId;
+    private long deadlineNs;
+    private boolean wasReading;
 
     TestClient(SimulatedServers servers, ClientRegistry registry, long clientId) {
         this.servers = servers;
         this.clientId = clientId;
-        connection = registry.openConnection(this, "test");
+        connection = registry.openConnection(this, () -> deadlineNs = Long.MIN_VALUE, "test");
     }
 
     void send(byte[] frame) {
@@ -114,8 +117,14 @@ public final class TestClient implements FrameSink {
         return !unreadRequests.isEmpty();
     }
 
+    /** Like a node, it polls the connection only at its request or deadline, or when the socket has room again. */
     void poll(long nowNs) {
-        connection.poll(nowNs);
+        if (nowNs >= deadlineNs || isReading != wasReading) {
+            wasReading = isReading;
+            deadlineNs = Poller.NO_DEADLINE;
+            long nextDeadlineNs = connection.poll(nowNs);
+            deadlineNs = Math.min(deadlineNs, nextDeadlineNs);
+        }
         while (hasUnreadRequests()
                 && connection.onFrame(
                         unreadRequests.element(), 0, unreadRequests.element().capacity())) {

@@ -17,13 +17,20 @@ public final class ClientOutput implements FrameSink {
     private static final int MAX_FIXED_MESSAGE_LENGTH = 128;
 
     private final FrameSink sink;
+    private final Runnable pollRequester;
     private final Queue<byte[]> queuedReplies = new ArrayDeque<>();
     private final UnsafeBuffer messageBuffer = new UnsafeBuffer(new byte[MAX_FIXED_MESSAGE_LENGTH]);
     private long sentFrameCount;
     private long queuedByteCount;
 
-    public ClientOutput(FrameSink sink) {
+    public ClientOutput(FrameSink sink, Runnable pollRequester) {
         this.sink = sink;
+        this.pollRequester = pollRequester;
+    }
+
+    /** Has the connection polled in its replica's next iteration. Otherwise only input, output or its deadline cause a poll. */
+    public void requestPoll() {
+        pollRequester.run();
     }
 
     @Override
@@ -51,6 +58,7 @@ public final class ClientOutput implements FrameSink {
             buffer.getBytes(offset, frame);
             queuedReplies.add(frame);
             queuedByteCount += length;
+            requestPoll();
         }
     }
 
@@ -83,6 +91,7 @@ public final class ClientOutput implements FrameSink {
 
     private boolean forwardFrame(DirectBuffer buffer, int offset, int length) {
         sentFrameCount++;
+        requestPoll();
         return sink.send(buffer, offset, length);
     }
 }

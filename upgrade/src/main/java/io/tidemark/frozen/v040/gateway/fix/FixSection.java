@@ -44,6 +44,7 @@ public final class FixSection {
         });
         output.writeInt(getField(sessions, "idPercent", Integer.class));
         output.writeInt(getField(sessions, "fillPercent", Integer.class));
+        output.writeInt(/* uncheckedMessageCount */ 0);
     }
 
     private static void writeSession(FixSession session, DataOutput output) throws IOException {
