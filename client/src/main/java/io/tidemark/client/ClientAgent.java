@@ -24,18 +24,18 @@ import java.io.InterruptedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final CountDownLatch sessionsOpened = new CountDownLatch(1);
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
     private final Thread thread = new Thread(this::runEventLoop, "tidemark-client");
-    private final BlockingQueue<Submission> submissions = new LinkedBlockingQueue<>();
+    private final Queue<Submission> submissions = new ConcurrentLinkedQueue<>();
 
     // Each kind of submission has its own bound, so that a flood of orders keeps out neither a cancel nor a cancel-all.
     private final Semaphore newOrderQuota;
@@ -65,6 +65,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final Semaphore callQuota;
 
     private final List<GatewayBacklog> backlogsByGateway;
+    /** The backlogs that may have requests. */
+    private final List<GatewayBacklog> activeBacklogs = new ArrayList<>();
+
     private final Duration requestTimeout;
     private final DirectoryCache directory;
     private final EventListener listener;
@@ -93,8 +96,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 directory.getDirectory(),
                 this);
         backlogsByGateway = IntStream.range(0, getLayout().gatewayCount())
-                .mapToObj(
-                        gateway -> new GatewayBacklog(core, gateway, config.queueCapacity(), requestTimeout.toNanos()))
+                .mapToObj(gateway -> new GatewayBacklog(
+                        core, gateway, config.queueCapacity(), requestTimeout.toNanos(), activeBacklogs::add))
                 .toList();
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
@@ -190,7 +193,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     /** Creates a cancel or a replace, whose response waits for the order's engine. */
     private PendingRequests<OrderEvent>.Request createOrderChange(
             Directory.Account account, long orderId, PendingRequests.Sender sender) {
-        var expiry = createTimeout(requestTimeout, () -> describeAwaitedGroup(account, orderId));
+        var expiry = new PendingRequests.Timeout(requestTimeout, () -> describeAwaitedGroup(account, orderId));
         return orderRequests.createRequest(account.gateway(), expiry, sender);
     }
 
@@ -348,13 +351,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     }
 
     private PendingRequests.Expiry createTimeout(int group, Duration timeout) {
-        return createTimeout(timeout, () -> core.describeGroup(group));
-    }
-
-    private static PendingRequests.Expiry createTimeout(Duration timeout, Supplier<String> describeAwaitedGroup) {
-        return elapsedNs -> elapsedNs < timeout.toNanos()
-                ? null
-                : "no answer within " + timeout.toMillis() + " ms from " + describeAwaitedGroup.get();
+        return new PendingRequests.Timeout(timeout, () -> core.describeGroup(group));
     }
 
     private String describeAwaitedGroup(Directory.Account account, long orderId) {
@@ -397,7 +394,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
             boolean isExpiring = false;
             while (!isClosed) {
                 boolean isIdle = sendSubmissions() && !isExpiring;
-                long timeoutMs = backlogsByGateway.stream().anyMatch(GatewayBacklog::isPaced) ? 1 : POLL_TIMEOUT_MS;
+                long timeoutMs = activeBacklogs.stream().anyMatch(GatewayBacklog::isPaced) ? 1 : POLL_TIMEOUT_MS;
                 core.poll(isIdle ? timeoutMs : 0);
                 updateGateways();
                 long nowNs = System.nanoTime();
@@ -419,7 +416,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     private void updateGateways() {
         for (int gateway = 0; gateway < subscribedGatewayCount; gateway++) {
-            monitor.updateGateway(gateway);
+            if (core.isGroupActive(gateway)) {
+                monitor.updateGateway(gateway);
+            }
         }
         if (sessionsOpened.getCount() > 0 && monitor.hasReported(awaitedGateways)) {
             sessionsOpened.countDown();
@@ -428,9 +427,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     /** Returns false if a {@link TimeSlice} has ended before its requests. */
     private boolean sendSubmissions() {
-        backlogsByGateway.forEach(GatewayBacklog::poll);
+        activeBacklogs.removeIf(backlog -> !backlog.poll());
         var slice = new TimeSlice();
-        for (int count = submissions.size(); count > 0 && slice.tryContinue(); count--) {
+        while (!submissions.isEmpty() && slice.tryContinue()) {
             // A thread that closes the client also takes submissions.
             Submission request = submissions.poll();
             if (request != null) {
@@ -439,7 +438,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
             }
         }
         core.flush();
-        return !slice.isExhausted() && backlogsByGateway.stream().noneMatch(GatewayBacklog::isPollDue);
+        return !slice.isExhausted() && activeBacklogs.stream().noneMatch(GatewayBacklog::isPollDue);
     }
 
     private void finishRequests() {

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a {@link MemberClient}'s requests to one gateway through an {@link OrderBacklog}. Only the I/O thread may call. */
@@ -26,14 +27,22 @@ final class GatewayBacklog {
     private final OrderBacklog backlog;
     private final int gateway;
     private final int capacity;
+    private final Consumer<GatewayBacklog> activationListener;
+    private boolean isActive;
     private @Nullable IOException closeError;
 
     // They are shared, because a stack trace for each order of a flood would delay the I/O thread.
     private final RequestNotSentException overloadError;
     private final RequestNotSentException capacityError;
 
-    /** New orders may take {@code capacity} slots. The queue of {@code core} needs as many again for the other requests. */
-    GatewayBacklog(ClientCore core, int gateway, int capacity, long requestTimeoutNs) {
+    /** New orders may take {@code capacity} slots. The queue of {@code core} needs as many again for the other requests. {@code activationListener} is told when {@link #poll} must be called again. */
+    GatewayBacklog(
+            ClientCore core,
+            int gateway,
+            int capacity,
+            long requestTimeoutNs,
+            Consumer<GatewayBacklog> activationListener) {
+        this.activationListener = activationListener;
         this.core = core;
         this.gateway = gateway;
         this.capacity = capacity;
@@ -44,7 +53,12 @@ final class GatewayBacklog {
     }
 
     void addNewOrder(PendingRequests<?>.Request request, WaitingRequest.Route route, Order order) {
-        if (checkRoom(request, capacity)) {
+        if (!checkRoom(request, capacity)) {
+            return;
+        }
+        if (backlog.canSend(route.engineGroup(), route.shardGroup())) {
+            request.sendTo(core);
+        } else {
             backlog.addOrder(createEntry(request, route, order.orderId(), () -> tryPassAsClose(order)));
             sendDueRequests();
         }
@@ -63,7 +77,8 @@ final class GatewayBacklog {
         if (!checkRoom(request, 2L * capacity)) {
             return;
         }
-        if (isReduction && backlog.canPass(route.account(), orderId)) {
+        if (backlog.canSend(route.engineGroup(), route.shardGroup())
+                || (isReduction && backlog.canPass(route.account(), orderId))) {
             request.sendTo(core);
         } else {
             backlog.addReplace(createEntry(request, route, orderId, lowersQuantity));
@@ -92,7 +107,11 @@ final class GatewayBacklog {
 
     void addCancel(PendingRequests<?>.Request request, WaitingRequest.Route route, long orderId) {
         if (checkRoom(request, 2L * capacity)) {
-            backlog.addCancel(new Entry(request, route, orderId));
+            if (backlog.getRequestCount() == 0) {
+                request.sendTo(core);
+            } else {
+                backlog.addCancel(new Entry(request, route, orderId));
+            }
         }
     }
 
@@ -104,10 +123,12 @@ final class GatewayBacklog {
         }
     }
 
-    /** Sends the due requests in a new {@link TimeSlice}, which the following additions share. */
-    void poll() {
+    /** Sends the due requests in a new {@link TimeSlice}, which the following additions share. Returns whether requests remain. */
+    boolean poll() {
         slice.reset();
         sendDueRequests();
+        isActive = backlog.getRequestCount() > 0;
+        return isActive;
     }
 
     /** Returns whether due requests may have been left for the next {@link #poll}. */
@@ -144,6 +165,11 @@ final class GatewayBacklog {
     }
 
     private void sendDueRequests() {
+        if (!isActive) {
+            isActive = true;
+            slice.reset();
+            activationListener.accept(this);
+        }
         backlog.poll(System.nanoTime(), slice::tryContinue);
     }
 

@@ -3,10 +3,12 @@ package io.tidemark.client;
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.protocol.base.InvalidInputException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The futures of the requests that wait for a response of type {@code T}. Only the I/O thread may call. */
@@ -23,6 +25,26 @@ final class PendingRequests<T> {
         /** Returns the cause of the failure, or null while the request may still wait after {@code elapsedNs}. */
         @Nullable
         String findCause(long elapsedNs);
+
+        /** Returns the time before which {@link #findCause} returns null. */
+        default long getMinWaitNs() {
+            return 0;
+        }
+    }
+
+    /** Fails a request after {@code timeout}. {@code awaitedGroup} describes the group that has not responded. */
+    record Timeout(Duration timeout, Supplier<String> awaitedGroup) implements Expiry {
+        @Override
+        public @Nullable String findCause(long elapsedNs) {
+            return elapsedNs < getMinWaitNs()
+                    ? null
+                    : "no answer within " + timeout.toMillis() + " ms from " + awaitedGroup.get();
+        }
+
+        @Override
+        public long getMinWaitNs() {
+            return timeout.toNanos();
+        }
     }
 
     /** One request from its submission, on any thread, to its response. */
@@ -51,6 +73,7 @@ final class PendingRequests<T> {
                             new RequestNotSentException("the queue is full for " + core.describeGroup(group), null));
                 } else {
                     requestsById.put(requestId, this);
+                    limitNextExpiry(this);
                 }
             } catch (InvalidInputException error) {
                 response.completeExceptionally(error);
@@ -65,6 +88,9 @@ final class PendingRequests<T> {
     }
 
     private final Map<Long, Request> requestsById = new LinkedHashMap<>();
+    private final long originNs = System.nanoTime();
+    /** No request expires earlier, counted from {@link #originNs}. A scan of a long backlog would delay the requests that can still succeed. */
+    private long nextExpiryNs = Long.MAX_VALUE;
 
     /** Any thread may call. */
     Request createRequest(int group, Expiry expiry, Sender sender) {
@@ -78,13 +104,20 @@ final class PendingRequests<T> {
 
     /** Returns false if further requests have expired than one {@link TimeSlice} allows. */
     boolean expireRequests(long nowNs, TimeoutListener listener) {
+        if (nowNs - originNs < nextExpiryNs) {
+            return true;
+        }
+        nextExpiryNs = Long.MAX_VALUE;
         var slice = new TimeSlice();
         for (var entries = requestsById.entrySet().iterator(); entries.hasNext(); ) {
             Map.Entry<Long, Request> entry = entries.next();
             Request request = entry.getValue();
             String cause = request.expiry.findCause(request.getElapsedNs(nowNs));
-            if (cause != null) {
+            if (cause == null) {
+                limitNextExpiry(request);
+            } else {
                 if (!slice.tryContinue()) {
+                    limitNextExpiry(request);
                     return false;
                 }
                 listener.onTimeout(request.group, entry.getKey());
@@ -93,6 +126,10 @@ final class PendingRequests<T> {
             }
         }
         return true;
+    }
+
+    private void limitNextExpiry(Request request) {
+        nextExpiryNs = Math.min(nextExpiryNs, request.submitTimeNs - originNs + request.expiry.getMinWaitNs());
     }
 
     void failAll(IOException error) {

@@ -23,11 +23,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.Selector;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -73,6 +75,11 @@ public final class ClientCore implements Closeable {
     private final AddressBook addressBook;
     private final @Nullable GroupSession[] sessionsByGroup;
     private final Map<Integer, GrantedWindow> windowsByGroup = new HashMap<>();
+    /** See {@link #isGroupActive}. */
+    private final BitSet activeGroups = new BitSet();
+
+    private final AtomicBoolean isWakeUpPending = new AtomicBoolean();
+    private volatile boolean isSelecting;
     private GroupSession[] sessions = {};
     private long lastCallId;
     private boolean hasDeferredRequests;
@@ -123,6 +130,11 @@ public final class ClientCore implements Closeable {
     /** Returns whether the session with {@code group} is open, and its leader has sent something in the last second. */
     public boolean isSessionResponsive(int group) {
         return isSessionOpen(group) && getSession(group).getTracker().isLeaderResponsive();
+    }
+
+    /** Returns whether the session with {@code group} may have changed since the latest {@link #flush}. */
+    public boolean isGroupActive(int group) {
+        return activeGroups.get(group);
     }
 
     /** Returns the highest {@link Directory#getContractVersion} that a connected node has reported. */
@@ -263,6 +275,7 @@ public final class ClientCore implements Closeable {
             throw new InvalidInputException("the request has " + message.length + " bytes, and the maximum is "
                     + SessionProtocol.MAX_REQUEST_FRAME_LENGTH);
         }
+        activeGroups.set(group);
         return getSession(group).getCalls().addCall(lastCallId, message) ? lastCallId : QUEUE_FULL;
     }
 
@@ -278,8 +291,10 @@ public final class ClientCore implements Closeable {
     public void flush() {
         long nowNs = System.nanoTime();
         hasDeferredRequests = false;
-        for (GroupSession session : sessions) {
-            hasDeferredRequests |= session.flush(frame, nowNs);
+        for (int group = activeGroups.nextSetBit(0); group >= 0; group = activeGroups.nextSetBit(group + 1)) {
+            boolean isDeferred = getSession(group).flush(frame, nowNs);
+            activeGroups.set(group, isDeferred);
+            hasDeferredRequests |= isDeferred;
         }
     }
 
@@ -296,18 +311,25 @@ public final class ClientCore implements Closeable {
             for (GroupSession session : sessions) {
                 session.getTracker().runTimers(nowNs);
                 session.getCalls().releaseDeferredCalls();
+                session.onSelected();
             }
             addressBook.runTimers(nowNs);
         }
         if (hasDeferredRequests && timeoutMs > 0) {
             LockSupport.parkNanos(DEFERRED_WRITE_POLL_NS);
         }
-        return NodeConnection.pollAll(selector, hasDeferredRequests ? 0 : timeoutMs);
+        isSelecting = timeoutMs > 0 && !hasDeferredRequests;
+        int readyCount = NodeConnection.pollAll(selector, isSelecting && !isWakeUpPending.get() ? timeoutMs : 0);
+        isSelecting = false;
+        isWakeUpPending.set(false);
+        return readyCount;
     }
 
-    /** Makes the current or the next {@link #poll} return at once. Any thread may call. */
+    /** Makes the current or the next {@link #poll} return at once. Any thread may call. It costs a system call only if a poll is waiting. */
     public void wakeUp() {
-        selector.wakeup();
+        if (!isWakeUpPending.get() && !isWakeUpPending.getAndSet(true) && isSelecting) {
+            selector.wakeup();
+        }
     }
 
     /** Describes the connections to {@code group}, for an error message. */
@@ -346,6 +368,7 @@ public final class ClientCore implements Closeable {
                 directory,
                 addressBook,
                 selector,
+                activeGroups,
                 listener,
                 windowsByGroup.get(group));
         addressBook.addTracker(session.getTracker());

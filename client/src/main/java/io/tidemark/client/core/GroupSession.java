@@ -22,6 +22,7 @@ import java.nio.channels.Selector;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Queue;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -43,6 +44,7 @@ final class GroupSession implements LeaderTracker.Listener {
     private final OrderWindowDecoder orderWindow = new OrderWindowDecoder();
     private final @Nullable GrantedWindow window;
     private final int group;
+    private final BitSet activeGroups;
     private final boolean isGateway;
     private final SessionOptions.Mode mode;
     private final CoreListener listener;
@@ -70,10 +72,12 @@ final class GroupSession implements LeaderTracker.Listener {
             Directory directory,
             AddressBook addressBook,
             Selector selector,
+            BitSet activeGroups,
             CoreListener listener,
             @Nullable GrantedWindow window) {
         this.window = window;
         this.group = group;
+        this.activeGroups = activeGroups;
         this.listener = listener;
         isGateway = directory.getLayout().getRole(group) == Role.GATEWAY;
         mode = options.mode();
@@ -86,6 +90,7 @@ final class GroupSession implements LeaderTracker.Listener {
     }
 
     GroupSession requireSession() {
+        activeGroups.set(group);
         if (state == State.NOT_REQUIRED) {
             state = State.CLOSED;
         }
@@ -135,6 +140,11 @@ final class GroupSession implements LeaderTracker.Listener {
         }
         leader.flush();
         return hasRequests && !isWriteDue;
+    }
+
+    @Override
+    public void onSelected() {
+        activeGroups.set(group);
     }
 
     @Override

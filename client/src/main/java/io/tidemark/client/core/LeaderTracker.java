@@ -31,6 +31,9 @@ final class LeaderTracker {
 
         default void onLeaderPosition(long leaderEventPosition) {}
 
+        /** A connection to any replica has input or room, or has failed. */
+        void onSelected();
+
         void onDirectory(Directory directory, boolean isFromLeader) throws IOException;
 
         void onLeaderMessage(UnsafeBuffer buffer, int offset, int length) throws IOException;
@@ -266,6 +269,11 @@ final class LeaderTracker {
             reconnectDelayNs = 0;
             hasLoggedOn = true;
             nextAddressRequestNs = System.nanoTime();
+        }
+
+        @Override
+        public void onSelected() {
+            listener.onSelected();
         }
 
         @Override

@@ -30,6 +30,9 @@ final class NodeConnection implements FrameHandler {
         /** Throws to refuse the node. */
         default void onLogon(long clusterId) throws IOException {}
 
+        /** The socket has input or room, or has failed. */
+        default void onSelected() {}
+
         void onStatus(NodeStatusDecoder status);
 
         void onMessage(UnsafeBuffer buffer, int offset, int length) throws IOException;
@@ -186,6 +189,7 @@ final class NodeConnection implements FrameHandler {
     }
 
     private void receiveFrames() {
+        listener.onSelected();
         silenceNs = 0;
         try {
             if (connection != null) {

@@ -32,7 +32,12 @@ public final class FixedPoint {
 
     /** Returns the price or multiplier without trailing zeros in its fraction. */
     public static BigDecimal convertPrice(long price) {
-        return new BigDecimal(Prices.format(price));
+        long digits = price;
+        int scale = Prices.SCALE;
+        for (; scale > 0 && digits % 10 == 0; scale--) {
+            digits /= 10;
+        }
+        return BigDecimal.valueOf(digits, scale);
     }
 
     /** Returns the rate as a fraction, without trailing zeros. */
