@@ -50,3 +50,9 @@ idle group's replicated backlog never reached zero. A leader now subtracts what 
 Two thirds are system calls, whose number the client library's pacing sets. Fewer writes or wake-ups would add to the measured latency, so the
 time was not reduced. Storing only the fields of an event that differ from its request costs 4% of it, and cuts the memory
 that is reserved for a request from 80 to 32 bytes (21.5 were used in a run of 10 s), so that ten minutes fit into a third of a 62 GB heap. The spool now spills when it is 15/16 full.
+
+## Fewer threads
+
+At full size five threads took 3.7 cores. A profile at the same rate for a gateway: `write` 54%, sleeping 16%, `epoll_wait` and `read` 9%, and Java code 20%, or about 1 µs a request.
+So no change of its code can save more than a fifth. A thread that is not saturated sleeps between its polls, and writes as often as the client library permits.
+It now starts a thread for 250,000 requests/s instead of 150,000, which gives three at full size and still two for the reference systems. The library's pacing is unchanged, and every wait counts as latency.

@@ -32,7 +32,11 @@ public final class Replay {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MAX_DURATION = Duration.ofDays(7);
-    private static final int REQUESTS_PER_SECOND_PER_THREAD = 150_000;
+    /**
+     * A thread takes about 1 µs for a request and spends the rest of its core on system calls, the more the less busy it is. So a further
+     * thread takes most of a core from a cluster on the same machine (journal/load-generator.md).
+     */
+    private static final int REQUESTS_PER_SECOND_PER_THREAD = 250_000;
 
     /** Is called on the thread of {@link #run} at the start and then once a second. */
     @FunctionalInterface
