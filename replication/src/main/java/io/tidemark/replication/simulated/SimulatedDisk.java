@@ -56,6 +56,7 @@ public final class SimulatedDisk implements Disk {
     private long busyUntilNs;
     private boolean wasDamaged;
     private long syncCount;
+    private long writeCount;
     private long readOnlyOpenCount;
     private int openFileCount;
     private int maxOpenFileCount;
@@ -121,6 +122,10 @@ public final class SimulatedDisk implements Disk {
 
     public long getSyncCount() {
         return syncCount;
+    }
+
+    public long getWriteCount() {
+        return writeCount;
     }
 
     /** Returns whether some file would still contain {@code bytes} after a power loss. */
@@ -408,6 +413,7 @@ public final class SimulatedDisk implements Disk {
 
         @Override
         public void write(long position, ByteBuffer source) throws IOException {
+            writeCount++;
             checkOpen();
             countOperation();
             long growthBytes = position + source.remaining() - file.getSize();

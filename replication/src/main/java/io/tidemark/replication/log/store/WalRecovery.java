@@ -9,14 +9,18 @@ import io.tidemark.replication.log.file.FileHeader;
 import io.tidemark.replication.log.wal.WalFrame;
 import io.tidemark.replication.log.wal.WalWriter;
 import io.tidemark.replication.log.wal.WriteAheadLog;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import org.agrona.collections.IntArrayList;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 
 /**
  * Copies the frames of a {@link WriteAheadLog} to their segment files. All methods block.
@@ -26,13 +30,16 @@ import org.agrona.collections.IntArrayList;
  * shorter log, as on a damaged disk, and the other replicas lose nothing.
  */
 public final class WalRecovery {
-    private static final int WINDOW_LENGTH = 4 * WriteAheadLog.MAX_BATCH_LENGTH;
+    private static final int WINDOW_LENGTH = 8 * WriteAheadLog.MAX_BATCH_LENGTH;
 
     private record SegmentId(int replicaId, long sequence) {}
 
     private final Map<Integer, Disk> replicaDisks;
     private final boolean requiresAllReplicas;
     private final Map<Integer, Set<String>> fileNames = new HashMap<>();
+
+    /** The contents of the current window's frames, by their offsets in their segments. */
+    private final Map<SegmentId, NavigableMap<Long, ByteBuffer>> unwrittenFrames = new LinkedHashMap<>();
 
     private final Set<SegmentId> writtenSegments = new LinkedHashSet<>();
 
@@ -95,7 +102,8 @@ public final class WalRecovery {
             int length = file.read(start, window.clear());
             // A frame that starts in the overlap is copied from the next window, which holds all of it.
             int overlap = start + length < size ? WriteAheadLog.MAX_BATCH_LENGTH : WalFrame.HEADER_LENGTH;
-            start += copyWindow(window.flip(), length - overlap, generation);
+            start += readWindow(window.flip(), length - overlap, generation);
+            writeFrames();
         }
         // A sync covers the writes through any descriptor, so only one file is open at a time.
         for (SegmentId segment : writtenSegments) {
@@ -105,39 +113,54 @@ public final class WalRecovery {
         }
     }
 
-    /** Copies the frames that start before {@code endOffset}, and returns the offset at which to continue. */
-    private int copyWindow(ByteBuffer window, int endOffset, long generation) throws IOException {
-        // The padding of each page can hold frames of any older segment.
-        Map<SegmentId, IntArrayList> frameOffsets = new LinkedHashMap<>();
+    /** Collects the frames that start before {@code endOffset}, and returns the offset at which to continue. */
+    private int readWindow(ByteBuffer window, int endOffset, long generation) {
         int offset = 0;
         while (offset < endOffset) {
             if (WalFrame.isIntactAt(window, offset, generation)) {
                 WalFrame frame = WalFrame.readAt(window, offset);
-                frameOffsets
-                        .computeIfAbsent(
-                                new SegmentId(frame.replicaId(), frame.segmentSequence()), key -> new IntArrayList())
-                        .addInt(offset);
                 offset += WalFrame.computeLength(frame.content().remaining());
+                // The padding of each page can repeat frames of any older segment.
+                unwrittenFrames
+                        .computeIfAbsent(
+                                new SegmentId(frame.replicaId(), frame.segmentSequence()), key -> new TreeMap<>())
+                        .merge(
+                                frame.fileOffset(),
+                                frame.content(),
+                                BinaryOperator.maxBy(Comparator.comparingInt(ByteBuffer::remaining)));
             } else {
                 offset += WalFrame.ALIGNMENT;
-            }
-        }
-        for (Map.Entry<SegmentId, IntArrayList> entry : frameOffsets.entrySet()) {
-            if (hasSegment(entry.getKey())) {
-                copySegmentFrames(entry.getKey(), window, entry.getValue().toIntArray());
             }
         }
         return offset;
     }
 
-    private void copySegmentFrames(SegmentId segment, ByteBuffer window, int[] frameOffsets) throws IOException {
-        writtenSegments.add(segment);
-        try (DiskFile file = openSegment(segment)) {
-            for (int offset : frameOffsets) {
-                WalFrame frame = WalFrame.readAt(window, offset);
-                file.write(frame.fileOffset(), frame.content());
+    private void writeFrames() throws IOException {
+        for (Map.Entry<SegmentId, NavigableMap<Long, ByteBuffer>> entry : unwrittenFrames.entrySet()) {
+            if (hasSegment(entry.getKey())) {
+                writtenSegments.add(entry.getKey());
+                try (DiskFile file = openSegment(entry.getKey())) {
+                    writeRanges(file, entry.getValue());
+                }
             }
         }
+        unwrittenFrames.clear();
+    }
+
+    /** Joins adjacent frames, because a write of a part of a page first reads that page from the disk. */
+    private static void writeRanges(DiskFile file, NavigableMap<Long, ByteBuffer> contentsByOffset) throws IOException {
+        var range = new ByteArrayOutputStream();
+        long rangeOffset = contentsByOffset.firstKey();
+        for (Map.Entry<Long, ByteBuffer> frame : contentsByOffset.entrySet()) {
+            if (frame.getKey() != rangeOffset + range.size()) {
+                file.write(rangeOffset, ByteBuffer.wrap(range.toByteArray()));
+                range.reset();
+                rangeOffset = frame.getKey();
+            }
+            ByteBuffer content = frame.getValue();
+            range.write(content.array(), content.arrayOffset() + content.position(), content.remaining());
+        }
+        file.write(rangeOffset, ByteBuffer.wrap(range.toByteArray()));
     }
 
     /** Returns false for a segment of another replica, and for one that has been trimmed or lost. */

@@ -190,9 +190,9 @@ class WriteAheadLogTest {
         }
     }
 
-    /** B520: the padding of each later page repeats the frame of the older segment. */
+    /** B520 and B960: the padding of each later page repeats the frame of the older segment. */
     @Test
-    void recoverySyncsEachSegmentOnce() throws IOException {
+    void recoveryWritesAndSyncsEachSegmentOnce() throws IOException {
         var disk = new SimulatedDisk(scheduler, random);
         for (int sequence = 1; sequence <= 2; sequence++) {
             disk.openFile(SegmentStore.formatSegmentName(sequence)).close();
@@ -211,6 +211,7 @@ class WriteAheadLogTest {
         WalRecovery.emptyLog(logDisk, Map.of(0, disk));
 
         assertThat(disk.getSyncCount()).isEqualTo(2);
+        assertThat(disk.getWriteCount()).isEqualTo(2);
     }
 
     @Test
