@@ -30,7 +30,8 @@ The third was built, mainly for a case that positions alone get wrong. A group t
 a cluster that shows `restore_required`. In the joint replay the sender's backlog still has the bytes, so they are compared. One gap remains: a receiver's snapshot that already includes a lost message cannot be compared.
 That needs a snapshot between the loss and the stop of the cluster, and a restarted sender that has since sent at least as much on every such channel.
 
-Only entries that a later record marks as committed count. An unmarked entry could have been replaced, and the same gap would then be open in every recovery from a follower. The report includes them.
+An entry counts if a later record marks it as committed, or if two replicas hold it. Any other could have been replaced, and the same gap would then be open in every recovery from a follower; the report includes them.
+The first version had only the marks. A gateway that was killed hours before has always sent the messages of some unmarked entry, so it held the whole checkpoint back by those hours.
 
 Forwarded commands are no constraint on the cut. An engine already tolerates one whose sender never commits, and the fence releases a reservation.
 

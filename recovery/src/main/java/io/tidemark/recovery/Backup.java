@@ -3,20 +3,28 @@ package io.tidemark.recovery;
 import io.tidemark.recovery.checkpoint.Checkpoint;
 import io.tidemark.recovery.checkpoint.GroupTasks;
 import io.tidemark.recovery.checkpoint.StateFactory;
+import io.tidemark.recovery.checkpoint.StoredLog;
 import io.tidemark.recovery.copy.ExportClient;
 import io.tidemark.recovery.copy.GroupCopy;
 import io.tidemark.recovery.directory.ConfigFiles;
 import io.tidemark.recovery.directory.CopyLayout;
+import io.tidemark.recovery.directory.Directories;
 import io.tidemark.recovery.directory.Manifest;
 import io.tidemark.recovery.directory.Origin;
 import io.tidemark.recovery.directory.OutputDirectory;
+import io.tidemark.recovery.directory.Source;
 import io.tidemark.server.config.ClusterFiles;
 import io.tidemark.server.config.Topology;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.CloseHelper;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Copies a running cluster, and proves by a replay that the copy has a checkpoint with everything that was committed at the start. */
 public final class Backup {
@@ -28,6 +36,7 @@ public final class Backup {
     private final Topology topology;
     private final CopyLayout layout;
     private final List<GroupCopy> groups;
+    private @Nullable Source localReplicas;
 
     private Backup(Topology topology, Path directory) {
         this.topology = topology;
@@ -75,7 +84,7 @@ public final class Backup {
             try {
                 Checkpoint checkpoint = Checkpoint.find(factory, layout::listLogs);
                 checkIncludes(checkpoint, requiredIndexes);
-                checkpoint.readArchives(layout::listArchives, (group, name, content) -> {});
+                verifyArchives(checkpoint);
                 return checkpoint;
             } catch (IOException error) {
                 if (attempt == MAX_ATTEMPT_COUNT) {
@@ -91,12 +100,58 @@ public final class Backup {
 
     /** Returns each group's last index. */
     private List<Long> copyLogs() throws IOException {
+        localReplicas = null;
         return GroupTasks.mapGroups(groups.size(), group -> {
             GroupCopy copy = groups.get(group);
-            copy.copyCommittedRecords();
+            copyLog(copy, group);
             copy.syncRecords();
             return copy.getLastIndex();
         });
+    }
+
+    /** A group without a leader holds up no backup if its directories are on this machine. */
+    private void copyLog(GroupCopy copy, int group) throws IOException {
+        try {
+            if (copy.copyCommittedRecords()) {
+                return;
+            }
+        } catch (IOException noResponse) {
+            if (getOrOpenLocalReplicas().logs().apply(group).isEmpty()) {
+                throw noResponse;
+            }
+        }
+        for (StoredLog log :
+                StoredLog.proveMajorityEntries(getOrOpenLocalReplicas().logs().apply(group))) {
+            try {
+                copy.copyStoredLog(log);
+            } catch (IOException error) {
+                LoggerFactory.getLogger(Backup.class).warn("Skipping a replica: {}", error.getMessage());
+            }
+        }
+    }
+
+    private synchronized Source getOrOpenLocalReplicas() throws IOException {
+        if (localReplicas == null) {
+            localReplicas = Source.openReplicas(topology);
+        }
+        return localReplicas;
+    }
+
+    /** Adds the files that no running replica has delivered. */
+    private void verifyArchives(Checkpoint checkpoint) throws IOException {
+        checkpoint.readArchives(
+                group -> Stream.concat(
+                                layout.listArchives(group).stream(),
+                                topology.nodes().stream()
+                                        .filter(replica -> replica.getGroup() == group)
+                                        .map(replica -> Directories.openDisk(replica.getArchiveDirectory())))
+                        .toList(),
+                (group, name, content) -> {
+                    Path file = layout.getArchiveDirectory(group).resolve(name);
+                    if (!Files.exists(file) || !Arrays.equals(Files.readAllBytes(file), content)) {
+                        Directories.writeFile(layout.getArchiveDirectory(group), name, content);
+                    }
+                });
     }
 
     private void checkIncludes(Checkpoint checkpoint, List<Long> requiredIndexes) throws IOException {

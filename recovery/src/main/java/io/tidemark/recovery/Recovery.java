@@ -11,12 +11,10 @@ import io.tidemark.recovery.directory.Origin;
 import io.tidemark.recovery.directory.Source;
 import io.tidemark.recovery.directory.StandbyLock;
 import io.tidemark.replication.io.Disk;
-import io.tidemark.replication.io.DiskFile;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
 import io.tidemark.server.export.SiteProbe;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -134,12 +132,7 @@ public final class Recovery {
     private static void storeArchiveFile(Topology topology, int group, String name, byte[] content) throws IOException {
         for (ReplicaDefinition replica : topology.nodes()) {
             if (replica.getGroup() == group) {
-                Disk disk = Directories.createDisk(replica.getArchiveDirectory());
-                try (DiskFile file = disk.openFile(name)) {
-                    file.write(0, ByteBuffer.wrap(content));
-                    file.sync();
-                }
-                disk.syncDirectory();
+                Directories.writeFile(replica.getArchiveDirectory(), name, content);
             }
         }
     }

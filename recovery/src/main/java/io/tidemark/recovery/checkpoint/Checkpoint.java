@@ -54,13 +54,15 @@ public final class Checkpoint {
         int groupCount = layout.getGroupCount();
         long[] maxSnapshotIndexes = new long[groupCount];
         Arrays.fill(maxSnapshotIndexes, Long.MAX_VALUE);
+        List<List<StoredLog>> provenLogs =
+                GroupTasks.mapGroups(groupCount, group -> StoredLog.proveMajorityEntries(logs.apply(group)));
         String[] problems = new String[groupCount];
         Arrays.setAll(problems, group -> "no source has a log of " + layout.getGroupName(group));
         while (true) {
             List<GroupReplay> groups = GroupTasks.mapGroups(
                     groupCount,
                     group -> openLongestLog(
-                            group, logs.apply(group), maxSnapshotIndexes[group], factory, problems[group]));
+                            group, provenLogs.get(group), maxSnapshotIndexes[group], factory, problems[group]));
             for (boolean hasApplied = true; hasApplied; ) {
                 hasApplied = GroupTasks.mapGroups(
                                 groupCount, group -> groups.get(group).applyCausedEntries(groups))
@@ -78,7 +80,7 @@ public final class Checkpoint {
                 }
             }
             if (isConsistent) {
-                return new Checkpoint(factory, logs, groups);
+                return new Checkpoint(factory, provenLogs::get, groups);
             }
         }
     }

@@ -58,6 +58,17 @@ final class FileDownloads {
         publishFile(name, logDirectory);
     }
 
+    void copyStoredSnapshot(Disk source, long index, Path logDirectory) throws IOException {
+        if (index > 0) {
+            String name = SnapshotFile.FILE_NAMES.formatName(index);
+            try (DiskFile file = source.openReadOnlyFile(name)) {
+                ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+                file.read(0, content);
+                Directories.writeFile(logDirectory, name, content.array());
+            }
+        }
+    }
+
     /** Only two replicas need to have a file. The verification of a checkpoint finds one that none could deliver. */
     synchronized void copyArchive() throws IOException {
         if (layout.layout().getRole(group) != Role.LEDGER) {

@@ -5,8 +5,10 @@ import io.tidemark.recovery.checkpoint.StoredLog;
 import io.tidemark.recovery.directory.CopyLayout;
 import io.tidemark.recovery.directory.Directories;
 import io.tidemark.replication.io.Disk;
+import io.tidemark.replication.log.file.RecordBatch;
 import io.tidemark.replication.log.file.Segment;
 import io.tidemark.replication.log.file.SnapshotFile;
+import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.server.archive.SegmentFile;
 import io.tidemark.server.config.ReplicaDefinition;
 import io.tidemark.server.config.Topology;
@@ -61,7 +63,7 @@ public final class GroupCopy implements Closeable {
         try {
             if (!directories.isEmpty()) {
                 Disk disk = Directories.openDisk(directory);
-                var log = new StoredLog(disk, /* isCommitted= */ true);
+                var log = StoredLog.createForCopy(disk);
                 appender =
                         new SegmentAppender(disk, log.openReader(Long.MAX_VALUE).getCommitIndex());
             }
@@ -101,6 +103,25 @@ public final class GroupCopy implements Closeable {
                     "cannot copy " + layout.layout().getGroupName(group) + ": " + String.join("; ", problems));
         }
         return false;
+    }
+
+    /** Copies the snapshot and the committed entries of a replica's directory, for a group that has no leader. */
+    public void copyStoredLog(StoredLog log) throws IOException {
+        CommittedLogReader reader = log.openReader(appender == null ? Long.MAX_VALUE : getLastIndex());
+        long snapshotIndex = reader.getSnapshotIndex();
+        SegmentAppender target = appender;
+        if (target == null || snapshotIndex > target.getLastIndex()) {
+            downloads.copyStoredSnapshot(log.disk(), snapshotIndex, layout.getLogDirectory(group, snapshotIndex));
+            target = openLogDirectory(snapshotIndex);
+        }
+        while (reader.nextRecord()) {
+            RecordBatch record = reader.getEntry();
+            if (record.getIndex() > target.getLastIndex()) {
+                byte[] bytes = new byte[record.getRecordLength()];
+                record.getBuffer().getBytes(record.getRecordOffset(), bytes);
+                target.appendRecords(bytes);
+            }
+        }
     }
 
     public void syncRecords() throws IOException {
@@ -188,9 +209,13 @@ public final class GroupCopy implements Closeable {
             throw new IOException(
                     getSource().name() + " has neither entry " + (getLastIndex() + 1) + " nor a later snapshot");
         }
-        Path newDirectory = layout.getLogDirectory(group, snapshotIndex);
-        downloads.copySnapshot(getSource(), snapshotIndex, newDirectory);
+        downloads.copySnapshot(getSource(), snapshotIndex, layout.getLogDirectory(group, snapshotIndex));
+        return openLogDirectory(snapshotIndex);
+    }
+
+    private SegmentAppender openLogDirectory(long snapshotIndex) throws IOException {
         close();
+        Path newDirectory = layout.getLogDirectory(group, snapshotIndex);
         appender = new SegmentAppender(Directories.createDisk(newDirectory), snapshotIndex);
         directory = newDirectory;
         return appender;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends received records to segment files, whose sequence number is their first index. */
 final class SegmentAppender implements Closeable {
     private static final int SEGMENT_LENGTH = 8 << 20;
+    private static final long UNKNOWN_TERM = -1;
 
     private final Disk disk;
     private final RecordBatch batch = new RecordBatch();
@@ -21,6 +22,7 @@ final class SegmentAppender implements Closeable {
     private long fileLength;
     private long lastIndex;
     private long syncedIndex;
+    private long lastTerm = UNKNOWN_TERM;
 
     /** Continues behind {@code lastIndex} in a new segment, which supersedes a torn end of the previous one. */
     SegmentAppender(Disk disk, long lastIndex) {
@@ -44,16 +46,21 @@ final class SegmentAppender implements Closeable {
         batch.copyFrom(new UnsafeBuffer(records), 0, records.length);
         long index = lastIndex;
         int length = 0;
-        while (batch.nextRecord() && batch.getIndex() == index + 1) {
+        long term = lastTerm;
+        while (batch.nextRecord()
+                && batch.getIndex() == index + 1
+                && (term == UNKNOWN_TERM || batch.getPreviousTerm() == term)) {
             index++;
+            term = batch.getTerm();
             length += batch.getRecordLength();
         }
         if (length != records.length) {
-            throw new IOException("the received entry " + (index + 1) + " is damaged");
+            throw new IOException("the received entry " + (index + 1) + " is damaged, or does not continue the copy");
         }
         getOrCreateFile().write(fileLength, ByteBuffer.wrap(records));
         fileLength += length;
         lastIndex = index;
+        lastTerm = term;
     }
 
     void syncRecords() throws IOException {

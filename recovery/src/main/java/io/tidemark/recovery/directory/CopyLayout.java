@@ -53,7 +53,7 @@ public record CopyLayout(Path root, GroupLayout layout) {
 
     public List<StoredLog> listLogs(int group) {
         return listLogDirectories(group).stream()
-                .map(directory -> new StoredLog(Directories.openDisk(directory), /* isCommitted= */ true))
+                .map(directory -> StoredLog.createForCopy(Directories.openDisk(directory)))
                 .toList();
     }
 

@@ -1,8 +1,10 @@
 package io.tidemark.recovery.directory;
 
+import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.io.FileDisk;
 import io.tidemark.server.directory.DataDirectoryLock;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -17,6 +19,17 @@ public final class Directories {
     public static FileDisk createDisk(Path directory) throws IOException {
         DataDirectoryLock.createDirectoryDurably(directory.toAbsolutePath());
         return openDisk(directory);
+    }
+
+    /** Replaces a file durably, and creates {@code directory} if it is missing. */
+    public static void writeFile(Path directory, String name, byte[] content) throws IOException {
+        FileDisk disk = createDisk(directory);
+        disk.deleteFile(name);
+        try (DiskFile file = disk.openFile(name)) {
+            file.write(0, ByteBuffer.wrap(content));
+            file.sync();
+        }
+        disk.syncDirectory();
     }
 
     /** The result holds no resource but the files that are opened on it. */

@@ -21,7 +21,7 @@ public final class Origin {
 
     /** Returns that topology, if this machine still has it. */
     public static Optional<Topology> findTopology(Source source) throws IOException {
-        Path file = source.path().resolve(FILE_NAME);
+        Path file = Objects.requireNonNull(source.topology().file()).resolveSibling(FILE_NAME);
         if (!Files.exists(file)) {
             return Optional.empty();
         }

@@ -19,8 +19,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /** A directory from which to recover: a backup, a standby, or what remains of a cluster or one of its hosts. The functions take a group. */
-public record Source(
-        Path path, Topology topology, IntFunction<List<StoredLog>> logs, IntFunction<List<Disk>> archives) {
+public record Source(Topology topology, IntFunction<List<StoredLog>> logs, IntFunction<List<Disk>> archives) {
     /** Verifies a backup, and refuses the directory of a running node or of another cluster's. */
     public static Source open(Path path) throws IOException {
         OutputDirectory.checkIsComplete(path);
@@ -36,21 +35,25 @@ public record Source(
         Topology topology = Topology.read(path.toRealPath().resolve(ClusterFiles.TOPOLOGY_FILE));
         if (isCopy) {
             var copy = new CopyLayout(path, topology.layout());
-            return new Source(path, topology, copy::listLogs, copy::listArchives);
+            return new Source(topology, copy::listLogs, copy::listArchives);
         }
         for (ReplicaDefinition replica : topology.nodes()) {
             DataDirectoryLock.checkIsStoppedReplica(replica.dataDirectory(), replica.name(), topology.clusterId());
         }
+        return openReplicas(topology);
+    }
+
+    /** Opens those replicas of {@code topology} whose directories this machine has, whether they run or not. */
+    public static Source openReplicas(Topology topology) throws IOException {
         Map<Integer, Disk> disks = ReplicaDisks.openDisks(topology);
         IntFunction<List<ReplicaDefinition>> survivors = group -> topology.nodes().stream()
                 .filter(replica -> ReplicaIds.getGroup(replica.id()) == group && disks.containsKey(replica.id()))
                 .toList();
         return new Source(
-                path,
                 topology,
                 group -> survivors.apply(group).stream()
-                        .map(replica ->
-                                new StoredLog(requireNonNull(disks.get(replica.id())), /* isCommitted= */ false))
+                        .map(replica -> StoredLog.createForReplica(
+                                requireNonNull(disks.get(replica.id())), ReplicaIds.getReplica(replica.id())))
                         .toList(),
                 group -> survivors.apply(group).stream()
                         .<Disk>map(replica -> Directories.openDisk(replica.getArchiveDirectory()))

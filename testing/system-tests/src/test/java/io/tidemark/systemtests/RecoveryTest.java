@@ -178,6 +178,17 @@ class RecoveryTest {
     }
 
     @Test
+    void backupReadsTheDirectoriesOfGroupsThatDoNotRespond() throws Exception {
+        Path backup = directory.resolve("late-backup");
+
+        CommandResult.runCommand("cluster", "backup", "--data", original.path(), "--output", backup)
+                .assertSuccess();
+
+        recoverCluster("late", "--from", backup).assertSuccess();
+        assertThat(hasLateDeposit("late")).isTrue();
+    }
+
+    @Test
     void groupWithoutASurvivorIsNamed() throws Exception {
         Topology remains = copyCluster("remains");
         remains.nodes().stream()

@@ -9,6 +9,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.config.ClusterPlan;
+import io.tidemark.server.export.PrimaryGuard;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,14 @@ final class ClusterStartCommand implements Callable<Integer> {
         Bounds.checkRange("--timeout", timeoutSeconds, 1, 86_400);
         ClusterDirectory cluster =
                 ClusterDirectory.isInitialized(access.dataDirectory) ? openCluster() : createCluster();
+        if (cluster.topology().standby() != null) {
+            spec.commandLine()
+                    .getErr()
+                    .printf(
+                            "Unless a node runs, the nodes wait for the standby at %s, or for: touch %s%n",
+                            cluster.topology().standby(), cluster.path().resolve(PrimaryGuard.CONFIRMATION_FILE));
+            spec.commandLine().getErr().flush();
+        }
         int startedCount = new LocalCluster(cluster).startMissingNodes(javaOptions, Duration.ofSeconds(timeoutSeconds));
         spec.commandLine()
                 .getOut()

@@ -66,7 +66,12 @@ public final class CommittedLogReader {
 
     /** Extends the reader to the stored entries that no record marks as committed yet. Some may never be committed. */
     public void includeUnmarkedEntries() {
-        commitIndex = getLastStoredIndex();
+        includeEntriesUpTo(Long.MAX_VALUE);
+    }
+
+    /** Extends the reader to the stored entries up to {@code index}. */
+    public void includeEntriesUpTo(long index) {
+        commitIndex = Math.max(commitIndex, Math.min(index, lastStoredIndex));
     }
 
     /** Returns the index behind which reading starts. It is 0 if the whole log is retained. */
@@ -115,14 +120,22 @@ public final class CommittedLogReader {
      * @throws IOException if the running replica has trimmed the entry in the meantime
      */
     public boolean nextEntry() throws IOException {
+        while (nextRecord()) {
+            if (getEntry().getPayloadLength() > 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Like {@link #nextEntry}, and also stops at an entry without a payload. */
+    public boolean nextRecord() throws IOException {
         while (lastReadIndex < commitIndex) {
             if (!isSegmentOpen || !scanner.nextRecord()) {
                 openNextSegment();
             } else if (getEntry().getIndex() == lastReadIndex + 1) {
                 lastReadIndex++;
-                if (getEntry().getPayloadLength() > 0) {
-                    return true;
-                }
+                return true;
             }
         }
         return false;

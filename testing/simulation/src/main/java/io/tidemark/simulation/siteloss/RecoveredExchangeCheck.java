@@ -70,14 +70,14 @@ final class RecoveredExchangeCheck {
     }
 
     /** Returns the outcome, for the counts of a sweep. */
-    String verifyRecovery(Checkpoint checkpoint, IntFunction<Disk> copies) throws IOException {
+    String verifyRecovery(Checkpoint checkpoint, IntFunction<List<Disk>> copies) throws IOException {
         IntFunction<List<Disk>> disks = group -> exchange.getCluster().getGroupNodes(group).stream()
                 .<Disk>map(SimulatedNode::getDisk)
                 .toList();
         RecoveryEntry.writeSnapshots(
                 checkpoint, checkpoint.getWallTimesUs().getMax() + OUTAGE.toNanos() / 1_000, disks);
         try {
-            checkpoint.readArchives(group -> List.of(copies.apply(group)), (group, name, content) -> {
+            checkpoint.readArchives(copies, (group, name, content) -> {
                 for (Disk disk : disks.apply(group)) {
                     writeFile(disk, name, content);
                 }
@@ -88,7 +88,7 @@ final class RecoveredExchangeCheck {
         }
         LostInterval lost = LostInterval.read(checkpoint);
         exchange.adoptSnapshots();
-        exchange.runFor(OUTAGE.plusNanos(keptTimeNs));
+        exchange.runFor(OUTAGE.plusNanos(original.getCluster().getScheduler().nanoTime()));
         exchange.start().runFor(HALT_DURATION);
         verifyHalt();
         verifyLostFills(lost);

@@ -9,6 +9,7 @@ import io.tidemark.recovery.checkpoint.StoredLog;
 import io.tidemark.replication.entry.PredecessorFactory;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
+import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedDisk;
@@ -27,7 +28,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * Copies one random replica of each group, each at another time and amid the faults, and recovers a cluster from the copies. That covers
+ * Copies one to three replicas of each group, each group at another time and amid the faults, and recovers a cluster from the copies. That covers
  * a backup, a standby and survivors alike. The first cluster does not notice.
  */
 public final class SiteLossCheck {
@@ -43,13 +44,19 @@ public final class SiteLossCheck {
     private final List<Call> calls;
     private final SplittableRandom random;
     private final List<Commit> commits = new ArrayList<>();
-    private final Map<Integer, Disk> copiesByGroup = new TreeMap<>();
+    private final Map<Integer, List<StoredLog>> copiesByGroup = new TreeMap<>();
+    // By group, the range of indexes at which the copies must yield its state.
+    private final long[] firstIndexes;
+    private final long[] lastIndexes;
+    private boolean hasDamagedCopy;
 
     /** {@code exchange} must not have started. */
     public SiteLossCheck(SimulatedExchange exchange, List<Call> calls) {
         this.exchange = exchange;
         this.calls = calls;
         layout = exchange.getLayout();
+        firstIndexes = new long[layout.getGroupCount()];
+        lastIndexes = new long[layout.getGroupCount()];
         random = new SplittableRandom(~exchange.getConfig().seed());
         exchange.addCommitListener((group, buffer, offset, length) -> commits.add(new Commit(
                 group,
@@ -66,42 +73,29 @@ public final class SiteLossCheck {
     public void scheduleCopies(long durationNs) {
         long startNs = random.nextLong(durationNs);
         long spreadNs = 1 + (random.nextBoolean() ? 0 : random.nextLong(durationNs - startNs));
-        for (int group = 0; group < layout.getGroupCount(); group++) {
-            int copiedGroup = group;
-            List<? extends SimulatedNode<?>> nodes = exchange.getCluster().getGroupNodes(group);
-            SimulatedNode<?> node = nodes.get(random.nextInt(nodes.size()));
-            getScheduler()
-                    .schedule(
-                            startNs + random.nextLong(spreadNs),
-                            () -> copiesByGroup.put(copiedGroup, copyDisk(node.openLogView())));
-        }
+        int survivorCount = random.nextInt(1, ReplicaIds.REPLICA_COUNT + 1);
+        IntStream.range(0, layout.getGroupCount())
+                .forEach(group -> getScheduler()
+                        .schedule(startNs + random.nextLong(spreadNs), () -> copyGroup(group, survivorCount)));
     }
 
     /** Returns the outcome, for the counts of a sweep. */
     public String verifyRecovery() {
-        long[] firstIndexes = new long[layout.getGroupCount()];
-        long[] lastIndexes = new long[layout.getGroupCount()];
-        for (int group = 0; group < lastIndexes.length; group++) {
-            try {
-                var reader = new CommittedLogReader(getCopy(group));
-                firstIndexes[group] = reader.getSnapshotIndex();
-                lastIndexes[group] = reader.getCommitIndex();
-            } catch (IOException damagedLog) {
-                return "site losses with a damaged survivor";
-            }
+        if (hasDamagedCopy) {
+            return "site losses with a damaged survivor";
         }
-        GlobalState instant = findLastInstant(lastIndexes);
+        GlobalState last = findLastInstant();
+        boolean isInstantRetained = IntStream.range(0, lastIndexes.length)
+                .allMatch(group -> lastIndexes[group] > 0 && last.indexes[group] >= firstIndexes[group]);
         Checkpoint checkpoint;
         try {
-            checkpoint = Checkpoint.find(
-                    createFactory(), group -> List.of(new StoredLog(getCopy(group), /* isCommitted= */ false)));
+            checkpoint = Checkpoint.find(createFactory(), this::listCopies);
         } catch (IOException error) {
             Invariant.check(
-                    IntStream.range(0, lastIndexes.length)
-                            .anyMatch(group -> lastIndexes[group] == 0 || instant.indexes[group] < firstIndexes[group]),
-                    "copies that share an instant have a checkpoint, but " + error.getMessage());
+                    !isInstantRetained, "copies that share an instant have a checkpoint, but " + error.getMessage());
             return "site losses without a checkpoint";
         }
+        GlobalState instant = isInstantRetained ? last : new GlobalState(new long[lastIndexes.length], 0, 0);
         for (int group = 0; group < lastIndexes.length; group++) {
             Invariant.check(
                     checkpoint.getIndex(group) >= instant.indexes[group],
@@ -111,14 +105,42 @@ public final class SiteLossCheck {
         }
         try {
             return new RecoveredExchangeCheck(exchange, calls, instant.eventCount, instant.timeNs)
-                    .verifyRecovery(checkpoint, this::getCopy);
+                    .verifyRecovery(
+                            checkpoint,
+                            group -> listCopies(group).stream()
+                                    .map(StoredLog::disk)
+                                    .toList());
         } catch (IOException error) {
             throw new UncheckedIOException(error);
         }
     }
 
+    /** Three undamaged replicas must yield every committed entry, whether a record marks it or not. */
+    private void copyGroup(int group, int survivorCount) {
+        List<? extends SimulatedNode<?>> nodes = exchange.getCluster().getGroupNodes(group);
+        List<StoredLog> copies = new ArrayList<>();
+        int firstReplica = random.nextInt(nodes.size());
+        for (int index = 0; index < survivorCount; index++) {
+            int replica = (firstReplica + index) % nodes.size();
+            Disk copy = copyDisk(nodes.get(replica).openLogView());
+            copies.add(StoredLog.createForReplica(copy, replica));
+            try {
+                var reader = new CommittedLogReader(copy);
+                firstIndexes[group] = Math.max(firstIndexes[group], reader.getSnapshotIndex());
+                lastIndexes[group] = Math.max(lastIndexes[group], reader.getCommitIndex());
+            } catch (IOException damagedLog) {
+                hasDamagedCopy = true;
+            }
+        }
+        if (survivorCount == nodes.size()
+                && nodes.stream().flatMap(node -> node.listDisks().stream()).noneMatch(SimulatedDisk::wasDamaged)) {
+            lastIndexes[group] = Math.max(lastIndexes[group], exchange.getAppliedIndex(group));
+        }
+        copiesByGroup.put(group, copies);
+    }
+
     /** Returns the last instant at which no group had committed more than {@code lastIndexes}. */
-    private GlobalState findLastInstant(long[] lastIndexes) {
+    private GlobalState findLastInstant() {
         long[] indexes = new long[lastIndexes.length];
         Commit last = new Commit(0, 0, 0, 0);
         for (Commit commit : commits) {
@@ -141,7 +163,7 @@ public final class SiteLossCheck {
                 (group, listener) -> PredecessorFactory.NONE);
     }
 
-    private Disk getCopy(int group) {
+    private List<StoredLog> listCopies(int group) {
         return Objects.requireNonNull(copiesByGroup.get(group));
     }
 
