@@ -5,9 +5,12 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.AccountLimit;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
@@ -54,6 +57,20 @@ public final class RecoveryCheck {
         openingBooks = exchange.getOpeningBooks();
         this.exchange = exchange;
         this.calls = calls;
+    }
+
+    /** Returns the commands that remove each limit by which the checks' funded orders could be rejected. */
+    public static List<Command> listLimitRemovals(SimulatedExchange exchange) {
+        return exchange
+                .getLedger(LedgerRequest.AUTHORITY_SHARD)
+                .listAccountLimits(new LedgerRequest.ListAccountLimits(null, null, Page.Cursor.START))
+                .rows()
+                .stream()
+                .<Command>map(row -> new Command.SetAccountLimits(
+                        row.owner(),
+                        List.of(new AccountLimit.Update(
+                                row.account(), row.product(), null, List.of(AccountLimit.Kind.values())))))
+                .toList();
     }
 
     public void verifyRecovery() {

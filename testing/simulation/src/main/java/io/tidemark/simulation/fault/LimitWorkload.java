@@ -3,10 +3,9 @@ package io.tidemark.simulation.fault;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AccountLimit.Kind;
 import io.tidemark.protocol.admin.Command;
-import io.tidemark.protocol.admin.LedgerRequest;
-import io.tidemark.protocol.admin.Page;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.simulation.SimulatedRequest;
+import io.tidemark.simulation.check.RecoveryCheck;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -48,14 +47,7 @@ final class LimitWorkload {
     /** The final checks expect every order that has funds to pass. All earlier commands must be complete. */
     void removeLimits() {
         if (lastKey > 0) {
-            for (AccountLimit.Row row : cluster.exchange
-                    .getLedger(0)
-                    .listAccountLimits(new LedgerRequest.ListAccountLimits(null, null, Page.Cursor.START))
-                    .rows()) {
-                sendCommand(new Command.SetAccountLimits(
-                        row.owner(),
-                        List.of(new AccountLimit.Update(row.account(), row.product(), null, List.of(Kind.values())))));
-            }
+            RecoveryCheck.listLimitRemovals(cluster.exchange).forEach(this::sendCommand);
             cluster.exchange.waitUntilQuiescent();
         }
     }

@@ -13,7 +13,6 @@ import io.tidemark.recovery.checkpoint.Checkpoint;
 import io.tidemark.recovery.checkpoint.LostFill;
 import io.tidemark.recovery.checkpoint.LostInterval;
 import io.tidemark.recovery.checkpoint.RecoveryEntry;
-import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -26,6 +25,7 @@ import io.tidemark.workload.history.HistoryType;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -173,11 +173,14 @@ final class RecoveredExchangeCheck {
     }
 
     private void resumeTrading() {
-        ReferenceData data = exchange.getReferenceData();
-        exchange.executeRequest(new SimulatedRequest.OperatorCommand("resume", new Command.SetHalt(null, false)));
-        data.getProducts()
-                .forEach(product -> exchange.executeRequest(new SimulatedRequest.OperatorCommand(
-                        "resume-" + product.name(), new Command.SetHalt(product.name(), false))));
+        List<Command> commands = new ArrayList<>(RecoveryCheck.listLimitRemovals(exchange));
+        commands.add(new Command.SetHalt(null, false));
+        exchange.getReferenceData()
+                .getProducts()
+                .forEach(product -> commands.add(new Command.SetHalt(product.name(), false)));
+        for (int index = 0; index < commands.size(); index++) {
+            exchange.executeRequest(new SimulatedRequest.OperatorCommand("resumption-" + index, commands.get(index)));
+        }
         exchange.waitUntilQuiescent();
     }
 }
