@@ -151,7 +151,8 @@ public final class Checkpoint {
             int endNumber = getArchive(group).getStoredSegmentEnd();
             for (int number = getFirstArchiveNumber(group); number < endNumber; number++) {
                 if (!numbers.contains(number)) {
-                    throw new IOException(disks.apply(group) + " lacks " + SegmentFile.formatName(number));
+                    throw new IOException("the archive of " + factory.layout().getGroupName(group) + " lacks "
+                            + SegmentFile.formatName(number));
                 }
             }
         }

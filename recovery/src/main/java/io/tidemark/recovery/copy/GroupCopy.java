@@ -18,7 +18,6 @@ import io.tidemark.server.http.PlainHttpClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -162,8 +161,7 @@ public final class GroupCopy implements Closeable {
         for (int next = 1; next < firstIndexes.size() && firstIndexes.get(next) <= snapshotIndex + 1; next++) {
             disk.deleteFile(Segment.formatName(firstIndexes.get(next - 1)));
         }
-        if (Files.isDirectory(layout.getArchiveDirectory(group))) {
-            Disk archive = Directories.openDisk(layout.getArchiveDirectory(group));
+        for (Disk archive : layout.listArchives(group)) {
             int firstNumber = checkpoint.getFirstArchiveNumber(group);
             for (int number : SegmentFile.listNumbers(archive)) {
                 if (number < firstNumber) {

@@ -58,6 +58,7 @@ public record CopyLayout(Path root, GroupLayout layout) {
     }
 
     public List<Disk> listArchives(int group) {
-        return List.of(Directories.openDisk(getArchiveDirectory(group)));
+        Path directory = getArchiveDirectory(group);
+        return Files.isDirectory(directory) ? List.of(Directories.openDisk(directory)) : List.of();
     }
 }

@@ -88,6 +88,7 @@ class RecoveryTest {
                 recoveryBesideTheStandby = recoverCluster("refused", "--from", directory.resolve("standby"));
             } finally {
                 standby.destroyForcibly().waitFor();
+                System.out.print(Files.readString(directory.resolve("standby.log")));
             }
         }
     }
