@@ -88,6 +88,7 @@ class RecoveryTest {
                 recoveryBesideTheStandby = recoverCluster("refused", "--from", directory.resolve("standby"));
             } finally {
                 standby.destroyForcibly().waitFor();
+                System.out.print(Files.readString(directory.resolve("standby.log")));
             }
         }
     }
@@ -175,6 +176,17 @@ class RecoveryTest {
                     assertThat(host.createNodeTlsContext(node)).isNotNull();
                 });
         assertThat(directory.resolve("moved/hosts/b.test/systemd")).isDirectoryContaining("glob:**.service");
+    }
+
+    @Test
+    void backupReadsTheDirectoriesOfGroupsThatDoNotRespond() throws Exception {
+        Path backup = directory.resolve("late-backup");
+
+        CommandResult.runCommand("cluster", "backup", "--data", original.path(), "--output", backup)
+                .assertSuccess();
+
+        recoverCluster("late", "--from", backup).assertSuccess();
+        assertThat(hasLateDeposit("late")).isTrue();
     }
 
     @Test
