@@ -85,8 +85,7 @@ public final class LoadRun implements AutoCloseable {
         proxiedNodes.startNodes(options.javaOptions);
         run.proxy = proxiedNodes.startProxy();
         run.nodes.awaitAllNodes(START_TIMEOUT);
-        // No node is missing, but this also waits until the cluster accepts orders.
-        run.startMissingNodes();
+        run.nodes.awaitIdleChannels();
         run.startDuration = Duration.ofNanos(System.nanoTime() - startNs);
         return run;
     }

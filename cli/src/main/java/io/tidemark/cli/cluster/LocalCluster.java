@@ -258,7 +258,7 @@ public final class LocalCluster {
      * Orders are rejected until the groups that started first have had their probes answered by the others. A probe and its response
      * are in different leaders' backlogs, so all must be delivered twice. A group may be unreachable, hence the timeout.
      */
-    private void awaitIdleChannels() throws IOException, InterruptedException {
+    public void awaitIdleChannels() throws IOException, InterruptedException {
         long deadlineNs = System.nanoTime() + IDLE_CHANNELS_TIMEOUT.toNanos();
         try (NodeProbe probe = cluster.openProbe()) {
             long roundStartNs = System.nanoTime();

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.agrona.CloseHelper;
@@ -126,7 +127,7 @@ public final class HandshakeQueue implements TcpListener.ChannelHandler, Poller,
 
     private void startNextHandshake(long nowNs) {
         InetAddress address = readableSockets.keySet().iterator().next();
-        Deque<WaitingSocket> sockets = readableSockets.remove(address);
+        Deque<WaitingSocket> sockets = Objects.requireNonNull(readableSockets.remove(address));
         WaitingSocket socket = sockets.removeLast();
         if (!sockets.isEmpty()) {
             readableSockets.put(address, sockets);
