@@ -5,10 +5,15 @@ import io.tidemark.replication.channel.packet.ChannelConfig;
 
 /**
  * Decides whether a channel's receiver gets more than it can apply: whether the unacknowledged bytes exceed what it drains in one and a
- * half periods. While the receiver is silent, that limit grows at twice its previous rate, so the usual traffic passes a stall or a failover.
+ * half periods, plus a margin for bursts. While the receiver is silent, that limit grows at twice its previous rate, so the usual traffic passes a stall or a failover.
  */
 public final class CongestionMonitor {
     private static final double PERIOD_COUNT = 1.5;
+
+    /** The usual margin is seconds of a thin channel, so it shrinks to the bytes below once a message has waited this long. */
+    private static final long LATE_ACK_NS = 6 * DrainRate.PERIOD_NS;
+
+    private static final int LATE_MARGIN_BYTES = 4 << 10;
 
     private static final double STALL_RATE_FACTOR = 2;
 
@@ -20,6 +25,11 @@ public final class CongestionMonitor {
     private long lastAckPosition;
     private long silenceStartNs;
     private long length;
+
+    // One position at a time is timed until its acknowledgement.
+    private long timedPosition;
+    private long timedStartNs;
+    private boolean isLate;
 
     // The room of the earlier stalls, and that of the current silence.
     private long stallBytes;
@@ -43,6 +53,7 @@ public final class CongestionMonitor {
         silenceBytes = (long) (STALL_RATE_FACTOR * drainRate.getAmountPerPeriod() * stallNs / DrainRate.PERIOD_NS);
         length = endPosition - ackPosition;
         peakLength = Math.max(peakLength, length);
+        timeAcknowledgement(ackPosition, endPosition, nowNs);
         if (ackPosition > lastAckPosition) {
             onAck(ackPosition - lastAckPosition, nowNs);
             lastAckPosition = ackPosition;
@@ -58,6 +69,17 @@ public final class CongestionMonitor {
         return length > computeLimit() / 2;
     }
 
+    private void timeAcknowledgement(long ackPosition, long endPosition, long nowNs) {
+        boolean isOverdue = timedPosition > lastAckPosition && nowNs - timedStartNs > LATE_ACK_NS;
+        if (ackPosition < timedPosition) {
+            isLate |= isOverdue;
+        } else {
+            isLate = isOverdue && length > 0;
+            timedPosition = endPosition;
+            timedStartNs = nowNs;
+        }
+    }
+
     private void onAck(long drainedBytes, long nowNs) {
         drainRate.recordProgress(drainedBytes, nowNs);
         stallBytes = Math.max(0, Math.min(length, stallBytes + silenceBytes - drainedBytes / STALL_DECAY_DIVISOR));
@@ -70,6 +92,7 @@ public final class CongestionMonitor {
     }
 
     private long computeLimit() {
-        return minCongestedBytes + (long) (PERIOD_COUNT * drainRate.getAmountPerPeriod());
+        long marginBytes = isLate ? Math.min(minCongestedBytes, LATE_MARGIN_BYTES) : minCongestedBytes;
+        return marginBytes + (long) (PERIOD_COUNT * drainRate.getAmountPerPeriod());
     }
 }

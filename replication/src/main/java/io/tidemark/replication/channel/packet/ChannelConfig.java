@@ -12,7 +12,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * @param stallTimeoutNs how long a group with unacknowledged messages may acknowledge nothing before it counts as
  *     unresponsive
  * @param windowBytes the limit on unacknowledged bytes in flight to one group
- * @param minCongestedBytes a shorter backlog is no congestion, however little the receiver has drained so far
+ * @param minCongestedBytes a shorter backlog is no congestion, unless its acknowledgements are late
  */
 public record ChannelConfig(
         long minFlushIntervalNs,

@@ -42,6 +42,33 @@ class CongestionMonitorTest {
         assertThat(wasCongested).isTrue();
     }
 
+    /** B961: an average channel of the full size carries 40 bytes a millisecond. */
+    @Test
+    void thinChannelIsCongestedByASlowReceiverButNotBySlowCommits() {
+        assertThat(findThinCongestionMs(/* ackDelayMs= */ 5, /* drainedBytesPerMs= */ 20))
+                .isBetween(300, 1_000);
+        assertThat(findThinCongestionMs(/* ackDelayMs= */ 250, /* drainedBytesPerMs= */ 80))
+                .isEqualTo(-1);
+    }
+
+    /** Returns how long after 3 s of prompt acknowledgements the channel is congested, or -1. */
+    private static int findThinCongestionMs(int ackDelayMs, int drainedBytesPerMs) {
+        var thinMonitor = new CongestionMonitor(ChannelConfig.DEFAULT, 0);
+        long thinAckPosition = 0;
+        for (int timeMs = 0; timeMs < 13_000; timeMs++) {
+            thinAckPosition = timeMs < 3_000
+                    ? 40L * timeMs
+                    : Math.max(
+                            thinAckPosition,
+                            Math.min(thinAckPosition + drainedBytesPerMs, 40L * (timeMs - ackDelayMs)));
+            thinMonitor.update(thinAckPosition, 40L * (timeMs + 1), MILLISECONDS.toNanos(timeMs));
+            if (thinMonitor.isCongested()) {
+                return timeMs - 3_000;
+            }
+        }
+        return -1;
+    }
+
     private void runTraffic(int durationMs, int drainedBytesPerMs) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs++) {
             nowNs += MILLISECONDS.toNanos(1);
