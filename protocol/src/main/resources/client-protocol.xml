@@ -44,10 +44,10 @@
     <field name="sequence" id="1" type="int64" description="The gapless event number of the account, from 1"/>
     <field name="requestId" id="2" type="int64" description="The request that this event answers, or 0"/>
     <field name="orderId" id="3" type="int64"/>
-    <field name="tradeId" id="4" type="int64" description="Of a fill. A rejection with DUPLICATE_ORDER_ID has the account's highest order id here"/>
+    <field name="tradeId" id="4" type="int64" description="Of a fill. A rejection with DUPLICATE_ORDER_ID has the account's highest order id here, and one for funds or a limit its use, or -1"/>
     <field name="quantity" id="5" type="int64"/>
     <field name="price" id="6" type="int64" presence="optional"/>
-    <field name="amount" id="7" type="int64"/>
+    <field name="amount" id="7" type="int64" description="In a rejection for funds or a limit, the cents or weighted lots that the request needed"/>
     <field name="freezePrice" id="8" type="int64" presence="optional"/>
     <field name="account" id="9" type="int32"/>
     <field name="contract" id="10" type="int32" description="-1 if unknown"/>
@@ -150,6 +150,7 @@
     <field name="dropCopy" id="3" type="Flag" description="The session receives events and may send no request"/>
     <field name="cancelOnDisconnect" id="4" type="Flag"/>
     <field name="usesWindow" id="5" type="Flag" sinceVersion="5" description="A gateway sends OrderWindow, and the client keeps to it"/>
+    <field name="warnings" id="6" type="Flag" sinceVersion="5" description="A gateway sends WarningUpdate"/>
   </sbe:message>
 
   <!-- From a gateway to a session with usesWindow. It replaces the previous one. Cancels and reductions are exempt. -->
@@ -157,6 +158,21 @@
     <field name="endRequestId" id="1" type="int64" description="New orders and replaces may have the ids below"/>
     <group name="closedGroups" id="2" dimensionType="GroupSize" description="Engines and shards that take no new order or replace">
       <field name="group" id="3" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <!-- From a gateway to a session with warnings. Several gateways can send the same row: the highest timeUs of a limit is its current state. -->
+  <sbe:message name="WarningUpdate" id="834" sinceVersion="5">
+    <field name="complete" id="1" type="Flag" description="It replaces all rows of this gateway, as at the start of a session. Otherwise it has the changed ones"/>
+    <group name="limits" id="2" dimensionType="GroupSize">
+      <field name="used" id="3" type="int64" description="Cents, or weighted lots if there is a product"/>
+      <field name="capacity" id="4" type="int64" presence="optional" description="The limit or the equity. Null if the limit was removed"/>
+      <field name="timeUs" id="5" type="int64" description="The Unix time at which the level changed"/>
+      <field name="partyType" id="6" type="PartyType"/>
+      <field name="kind" id="7" type="LimitKind"/>
+      <field name="level" id="8" type="uint8" description="70 or 90, 100 for a margin call, or 0 once the warning has ended"/>
+      <data name="owner" id="9" type="Text"/>
+      <data name="product" id="10" type="Text" description="Empty for an amount of money"/>
     </group>
   </sbe:message>
 

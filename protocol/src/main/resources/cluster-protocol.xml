@@ -252,6 +252,42 @@
     <field name="epoch" id="4" type="int32"/>
     <field name="lentElsewhere" id="5" type="int64" sinceVersion="4" description="Unused since version 5"/>
     <field name="requestNumber" id="6" type="int64" sinceVersion="5" description="The request that this answers"/>
+    <field name="used" id="20" type="int64" sinceVersion="5" description="How much of the resource is in use, for the rejection"/>
+  </sbe:message>
+
+  <!-- Engine to gateway, directly before it refuses an order or a replace for a position limit. -->
+  <sbe:message name="DeniedLots" id="830" sinceVersion="5">
+    <field name="resource" id="1" type="int64"/>
+    <field name="used" id="2" type="int64" description="As in the Denial"/>
+  </sbe:message>
+
+  <!-- Gateway to shard, for warnings: the members whose total has changed since the previous report of the epoch. -->
+  <sbe:message name="FrozenReport" id="831" sinceVersion="5">
+    <field name="epoch" id="1" type="int32"/>
+    <group name="members" id="2" dimensionType="GroupSize">
+      <field name="total" id="3" type="int64" description="The frozen cents, plus those that the epoch's filled lots had frozen"/>
+      <field name="member" id="4" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <!-- Engine to shard, for warnings: the changes of the resting opening lots. The shard subtracts each opening fill itself. -->
+  <sbe:message name="WorkingLotsChange" id="832" sinceVersion="5">
+    <group name="limits" id="1" dimensionType="GroupSize">
+      <field name="resource" id="2" type="int64"/>
+      <field name="weightedLots" id="3" type="int64"/>
+    </group>
+  </sbe:message>
+
+  <!-- Shard to every gateway: a limit of a member or an account group has a new level. -->
+  <sbe:message name="WarningChange" id="833" sinceVersion="5">
+    <field name="used" id="1" type="int64"/>
+    <field name="capacity" id="2" type="int64" description="The limit or the equity"/>
+    <field name="timeUs" id="3" type="int64"/>
+    <field name="owner" id="4" type="int32"/>
+    <field name="product" id="5" type="int32" description="-1 for an amount of money"/>
+    <field name="partyType" id="6" type="PartyType"/>
+    <field name="kind" id="7" type="LimitKind"/>
+    <field name="level" id="8" type="uint8"/>
   </sbe:message>
 
   <!-- Shard to engine, for a position limit that was lowered: cancel the newest opening orders until the others have at

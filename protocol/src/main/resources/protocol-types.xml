@@ -76,6 +76,13 @@
     <validValue name="GROUP">1</validValue>
     <validValue name="ACCOUNT">2</validValue>
   </enum>
+  <enum name="LimitKind" encodingType="uint8">
+    <validValue name="MARGIN_CALL" description="A member's requirement, of its marked equity">0</validValue>
+    <validValue name="FUNDS" description="A member's frozen and collected margin, of its recorded equity">1</validValue>
+    <validValue name="CREDIT" description="An account's margin and freezes, of its credit limit">2</validValue>
+    <validValue name="LONG_POSITION" description="Held and working weighted lots, of a position limit">3</validValue>
+    <validValue name="SHORT_POSITION">4</validValue>
+  </enum>
   <enum name="Reason" encodingType="uint8">
     <validValue name="NONE">0</validValue>
     <validValue name="UNKNOWN_ACCOUNT">1</validValue>

@@ -940,6 +940,73 @@ paths:
           content:
             application/json: { schema: { $ref: '#/components/schemas/LimitPage' } }
         default: { $ref: '#/components/responses/Error' }
+  /warnings:
+    get:
+      operationId: listAllWarnings
+      summary: All members' warnings, newest first
+      tags: [read_only]
+      parameters:
+        - $ref: '#/components/parameters/history'
+        - $ref: '#/components/parameters/partial'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/LimitUsePage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/warnings:
+    get:
+      operationId: listWarnings
+      summary: A member's margin call, and its funds and limits that are 70% or 90% used
+      description: A user with a list of accounts gets only those accounts' rows.
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/history'
+        - $ref: '#/components/parameters/partial'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/LimitUsePage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/usage:
+    get:
+      operationId: listUsage
+      summary: The use of a member's funds, and of its, its groups' and its accounts' limits
+      description: A user with a list of accounts gets only those accounts' rows.
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/account'
+        - { name: product, in: query, description: 'Selects its position limits, also unused ones', schema: { type: string } }
+        - $ref: '#/components/parameters/partial'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/LimitUsePage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/order-preview:
+    get:
+      operationId: previewOrder
+      summary: What a new order would freeze, and the first check that it would fail
+      description: It reserves nothing. For a user with a list of accounts, it omits the member's and the group's limits.
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - { name: account, in: query, required: true, schema: { type: string } }
+        - { name: contract, in: query, required: true, schema: { type: string } }
+        - { name: side, in: query, required: true, schema: { enum: [buy, sell] } }
+        - { name: effect, in: query, schema: { enum: [open, close, auto], default: auto } }
+        - { name: quantity, in: query, required: true, schema: { type: integer, minimum: 1 } }
+        - { name: price, in: query, description: Omitted for a market order, schema: { $ref: '#/components/schemas/Decimal' } }
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/OrderPreview' } }
+        default: { $ref: '#/components/responses/Error' }
   /kill-switches:
     get:
       operationId: listKillSwitches
@@ -1107,6 +1174,7 @@ components:
     key: { name: key, in: path, required: true, schema: { type: string } }
     account: { name: account, in: query, schema: { type: string } }
     cursor: { name: cursor, in: query, description: The previous page's next_cursor, schema: { type: string } }
+    history: { name: history, in: query, description: 'Lists the latest 10 changes of each level, with the ends', schema: { type: boolean, default: false } }
     partial:
       name: partial
       in: query
@@ -1720,6 +1788,41 @@ components:
         rows: { type: array, items: { $ref: '#/components/schemas/Limit' } }
         next_cursor: { type: [string, 'null'] }
         unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
+    LimitUse:
+      description: As a warning, it has the figures of the moment at which its level changed.
+      type: object
+      additionalProperties: false
+      required: [scope, id, kind, product, used, limit, level, time_us]
+      properties:
+        scope: { enum: [member, group, account] }
+        id: { type: string }
+        kind: { enum: [margin_call, funds, credit, long_position, short_position] }
+        product: { type: [string, 'null'], description: 'With a product, `used` and `limit` are weighted lots, and otherwise money' }
+        used: { $ref: '#/components/schemas/Decimal' }
+        limit: { type: [string, 'null'], description: Null if there is none }
+        level: { enum: [0, 70, 90, 100], description: 100 is a margin call }
+        time_us: { type: integer, description: 'Of the latest change of the level, or 0' }
+    LimitUsePage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows: { type: array, items: { $ref: '#/components/schemas/LimitUse' } }
+        next_cursor: { type: 'null' }
+        unreachable_groups: { type: array, items: { type: string }, description: Only with `partial` }
+    OrderPreview:
+      type: object
+      additionalProperties: false
+      required: [reason, effect, freeze, close_reserve, requirement_change, product, weighted_lots, limits]
+      properties:
+        reason: { type: string, description: 'Of the first check that would fail, or `none`' }
+        effect: { enum: [open, close] }
+        freeze: { $ref: '#/components/schemas/Money' }
+        close_reserve: { $ref: '#/components/schemas/Money', description: An estimate of the increase }
+        requirement_change: { $ref: '#/components/schemas/Money', description: If the whole order fills }
+        product: { type: string }
+        weighted_lots: { type: integer }
+        limits: { type: array, items: { $ref: '#/components/schemas/LimitUse' } }
     KillSwitchPage:
       type: object
       additionalProperties: false

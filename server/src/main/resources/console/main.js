@@ -12,6 +12,7 @@ import { startNodePanel } from './nodes.js';
 import { abbreviateList } from './numbers.js';
 import { startPolling } from './polling.js';
 import { lockSelectedMember, settingsVersion } from './state.js';
+import { startWarningPanels } from './warnings.js';
 
 const TRADING_DAY_INTERVAL_MS = 15_000;
 
@@ -50,6 +51,7 @@ function showConsole(user) {
     startNodePanel();
   }
   startControlPanels(user.member ?? undefined);
+  startWarningPanels(user.member ?? undefined);
   startPolling('exchange', (call) => getJson('exchange', call), renderExchange, { intervalMs: TRADING_DAY_INTERVAL_MS, version: settingsVersion });
 }
 

@@ -6,6 +6,7 @@ import io.tidemark.client.core.CoreListener;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
+import io.tidemark.client.core.WarningMerger;
 import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.client.flow.WaitingRequest;
 import io.tidemark.protocol.Codes;
@@ -14,6 +15,7 @@ import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.user.UserNames;
+import io.tidemark.protocol.warning.WarningUpdate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -75,6 +77,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final ClientCore core;
     private final GatewayMonitor monitor;
     private final ContractWatcher contractWatcher;
+    private final WarningMerger warnings;
     private int subscribedGatewayCount;
     private Set<Integer> awaitedGateways = Set.of();
     private volatile boolean isClosed;
@@ -101,6 +104,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 .toList();
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
+        warnings = new WarningMerger(listener::onWarning);
         progress = new EventProgress(options.resumePoint());
     }
 
@@ -319,6 +323,16 @@ final class ClientAgent implements CoreListener, AdminCaller {
     @Override
     public void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {
         listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
+    }
+
+    @Override
+    public boolean receivesWarnings() {
+        return true;
+    }
+
+    @Override
+    public void onWarnings(int gateway, WarningUpdate update) {
+        warnings.applyUpdate(gateway, update);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.core.Directory;
+import io.tidemark.protocol.admin.LimitUse;
 
 /**
  * Receives the events of a member's accounts, whichever session caused them: each once, and in sequence for each
@@ -19,6 +20,12 @@ public interface EventListener {
     }
 
     default void onSnapshot(AccountSnapshot snapshot) {}
+
+    /**
+     * Reports the start and the end of a margin call, and each new level of the funds or a limit. The current warnings follow the
+     * connection, and what has changed follows a failover. Changes in quick succession may be reported as one.
+     */
+    default void onWarning(LimitUse warning) {}
 
     /**
      * Reports the new state of a contract after its listing, its expiry, a halt or a change of its price limits. It arrives while the change is

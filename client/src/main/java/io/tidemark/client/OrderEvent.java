@@ -2,8 +2,10 @@ package io.tidemark.client;
 
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.WireEnums;
+import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.user.UserNames;
+import io.tidemark.protocol.warning.LimitExcess;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -13,6 +15,7 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param contract null if the order or its contract is unknown
  * @param quantity the order's total when accepted or replaced, the lots of a fill, or the lots cancelled
  * @param price the order's or the fill's; null if there is none
- * @param amount the margin now frozen (accepted, replaced), collected (filled) or released (cancelled)
+ * @param amount the margin now frozen (accepted, replaced), collected (filled) or released (cancelled). In a rejection, see {@link #findExcess}
  * @param tradeId of a fill, and the same on both sides. The fill that closes a position at an expiry has the trade id 0, the order id 0
  *     and the reason {@code EXPIRED}. In a rejection, see {@link #findHighestOrderId}
  * @param reason why a request was rejected or an order cancelled, or which correction of the desk caused a fill. Otherwise {@code NONE}.
@@ -54,6 +57,14 @@ public record OrderEvent(
     /** Returns the id that the account's next order must exceed, if this is a rejection with {@code DUPLICATE_ORDER_ID}. */
     public OptionalLong findHighestOrderId() {
         return reason == Reason.DUPLICATE_ORDER_ID && tradeId > 0 ? OptionalLong.of(tradeId) : OptionalLong.empty();
+    }
+
+    /** Returns the use of the limit and what the request needed, if this is a rejection for funds or for a limit. */
+    public Optional<LimitExcess> findExcess() {
+        return LimitExcess.hasFigures(type, reason)
+                ? Optional.of(LimitExcess.create(
+                        reason, tradeId, amount.movePointRight(Money.SCALE).longValueExact()))
+                : Optional.empty();
     }
 
     static OrderEvent decode(AccountEventDecoder event, Directory directory, UserNames userNames) {

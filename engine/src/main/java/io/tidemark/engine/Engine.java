@@ -8,6 +8,7 @@ import io.tidemark.engine.book.BookOrderTable;
 import io.tidemark.engine.book.Books;
 import io.tidemark.engine.book.DeskOrders;
 import io.tidemark.engine.book.SelectedOrders;
+import io.tidemark.engine.book.WorkingLotsChanges;
 import io.tidemark.engine.cancel.BulkCancels;
 import io.tidemark.engine.cancel.DirectCancels;
 import io.tidemark.engine.cancel.EarlyCancels;
@@ -140,6 +141,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final DeskOrders deskOrders;
     private final Corrections corrections;
     private final MarkRequests requests;
+    private final WorkingLotsChanges workingLots;
     private final int[] firstUnfencedEpoch;
     private final Uptime uptime = new Uptime();
 
@@ -167,7 +169,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 MAX_INITIAL_ORDER_COUNT);
         var pool = new BookOrderPool(initialCapacity);
         orders = new BookOrderTable(pool, layout.gatewayCount(), initialCapacity);
-        var books = new Books(pool, exchange.referenceData().getContractCount());
+        workingLots = new WorkingLotsChanges(layout, settings, outbox, writer);
+        var books = new Books(pool, exchange.referenceData().getContractCount(), workingLots);
         prefetcher = new BookOrderPrefetcher(pool, orders, books, settings);
         reporter = new Reporter(layout, outbox);
         deskOrders = new DeskOrders(pool);
@@ -389,7 +392,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case UnpricedContractsDecoder.TEMPLATE_ID ->
                 dayCloser.onUnpricedContracts(
                         sourceGroup, Messages.wrapDecoder(new UnpricedContractsDecoder(), buffer, offset));
-            case AllocationDecoder.TEMPLATE_ID, DenialDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
+            case AllocationDecoder.TEMPLATE_ID -> holder.onMessage(buffer, offset);
+            case DenialDecoder.TEMPLATE_ID -> {
+                reporter.onDenial(Messages.wrapDecoder(new DenialDecoder(), buffer, offset));
+                holder.onMessage(buffer, offset);
+            }
             case PeerProbeDecoder.TEMPLATE_ID -> uptime.respondToProbe(sourceGroup, buffer, offset, 0, writer);
             default -> {
                 if (!marks.tryApplyMessage(sourceGroup, buffer, offset)) {
@@ -413,11 +420,13 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             holder.endEntry();
         } while (matcher.resumeDeferredOrders() || corrections.advanceCorrections());
         marks.endEntry();
+        workingLots.endEntry(nowNs);
     }
 
     @Override
     public long getNextDeadlineNs() {
         long stepNs = Math.min(hasStepWork() ? pacer.getNextBatchNs() : NO_DEADLINE, corrections.getNextDeadlineNs());
+        stepNs = Math.min(stepNs, workingLots.getNextDeadlineNs());
         return Math.min(stepNs, Math.min(holder.getNextDeadlineNs(), marks.getNextDeadlineNs()));
     }
 
@@ -444,6 +453,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         earlyCancels.writeSnapshot(output);
         limitCancels.writeSnapshot(output);
         corrections.writeSnapshot(output);
+        workingLots.writeSnapshot(output);
     }
 
     @Override
@@ -470,6 +480,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         earlyCancels.readSnapshot(input);
         limitCancels.readSnapshot(input);
         corrections.readSnapshot(input, orders);
+        workingLots.readSnapshot(input);
     }
 
     @Override

@@ -85,6 +85,8 @@ class EngineTest {
     @Test
     void lateTopUpCancelsTheOrder() {
         parkSellOrder();
+        // The park timeout, and then the report of the working lots.
+        fixture.advanceToNextDeadline();
         fixture.advanceToNextDeadline();
         assertThat(fixture.gatewayOutput).isEmpty();
 

@@ -24,6 +24,7 @@ import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.FixInputDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.reference.warning.Warning;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -176,6 +177,10 @@ public final class FixAcceptor {
         }
     }
 
+    public void onWarning(Warning warning) {
+        lifecycle.warnings.onChange(warning);
+    }
+
     public boolean hasSessions() {
         return !sessions.isEmpty();
     }
@@ -211,6 +216,7 @@ public final class FixAcceptor {
         sessions.archive.writeSnapshot(output);
         reports.writeSnapshot(output);
         outages.writeSnapshot(output);
+        lifecycle.warnings.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput snapshot) throws IOException {
@@ -220,5 +226,6 @@ public final class FixAcceptor {
         sessions.archive.readSnapshot(snapshot);
         reports.readSnapshot(snapshot);
         outages.readSnapshot(snapshot);
+        lifecycle.warnings.readSnapshot(snapshot);
     }
 }

@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.CancelNoticeDecoder;
 import io.tidemark.protocol.wire.CloseSuspensionDecoder;
 import io.tidemark.protocol.wire.CorrectionEndDecoder;
 import io.tidemark.protocol.wire.CorrectionNoticeDecoder;
+import io.tidemark.protocol.wire.DeniedLotsDecoder;
 import io.tidemark.protocol.wire.DeskOrderDecoder;
 import io.tidemark.protocol.wire.EpochFencedDecoder;
 import io.tidemark.protocol.wire.ExposureQueryDecoder;
@@ -35,8 +36,10 @@ import io.tidemark.protocol.wire.StepAckDecoder;
 import io.tidemark.protocol.wire.StepPermitResponseDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
+import io.tidemark.protocol.wire.WarningChangeDecoder;
 import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.reference.settings.RegroupingProbes;
+import io.tidemark.reference.warning.Warning;
 import org.agrona.DirectBuffer;
 
 /** Applies the messages of other groups that are off the order path. */
@@ -128,6 +131,11 @@ final class ControlMessages {
             case MarginCallStatusDecoder.TEMPLATE_ID -> {
                 MarginCallStatusDecoder status = wrapDecoder(new MarginCallStatusDecoder(), buffer, offset);
                 core.credit.setMarginCall(status.member(), status.inMarginCall() == Flag.TRUE);
+            }
+            case WarningChangeDecoder.TEMPLATE_ID -> core.warnings.board.addCopy(Warning.decodeChange(buffer, offset));
+            case DeniedLotsDecoder.TEMPLATE_ID -> {
+                DeniedLotsDecoder denial = wrapDecoder(new DeniedLotsDecoder(), buffer, offset);
+                core.warnings.deniedUses.addUse(denial.resource(), denial.used());
             }
             case FundingStatusDecoder.TEMPLATE_ID -> {
                 core.proofs.onStatus(wrapDecoder(new FundingStatusDecoder(), buffer, offset));

@@ -22,6 +22,7 @@ import io.tidemark.gateway.state.GatewayCounters;
 import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.Positions;
+import io.tidemark.gateway.warning.GatewayWarnings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.RequestDeduplicator;
@@ -59,6 +60,7 @@ final class CoreComponents {
     final SampledMargins margins;
     final FundingProofs proofs;
     final CreditCheck credit;
+    final GatewayWarnings warnings;
 
     CoreComponents(
             int index,
@@ -95,5 +97,6 @@ final class CoreComponents {
         margins = new SampledMargins(clock, contracts, markProbes, exchange.referenceData());
         proofs = new FundingProofs(leases, margins, positions);
         credit = new CreditCheck(holder, contracts, accounts.getLimitSlices(), leases, markProbes, proofs, counters);
+        warnings = new GatewayWarnings(index, layout, settings, clock, accounts, counters, outbox, writer);
     }
 }

@@ -16,8 +16,11 @@ import io.tidemark.gateway.lifecycle.OrderLifecycle;
 import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.prefetch.Prefetcher;
 import io.tidemark.gateway.prefetch.StateLoader;
+import io.tidemark.gateway.query.AccountUsageReader;
 import io.tidemark.gateway.query.GatewayReader;
+import io.tidemark.gateway.query.OrderPreviews;
 import io.tidemark.gateway.state.GatewayMember;
+import io.tidemark.gateway.warning.GatewayWarnings;
 import io.tidemark.margin.MarginRanges;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -114,12 +117,20 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 core.holder,
                 core.credit,
                 path.parkedRequests,
-                core.counters);
+                core.counters,
+                new AccountUsageReader(
+                        core.settings, core.accounts, core.contracts, core.positions, core.orders, core.warnings.board),
+                new OrderPreviews(core.accounts, core.contracts, core.positions, core.margins));
         snapshot = new GatewaySnapshot(core, closes, path, cancels);
     }
 
     public GatewayReader getView() {
         return reader;
+    }
+
+    /** For reads only. */
+    public GatewayWarnings getWarnings() {
+        return core.warnings;
     }
 
     /** Returns the gateway's slices, for reads only. */
@@ -286,6 +297,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 closes.changes.onAllocation(wrapDecoder(allocation, buffer, offset));
             }
             case DenialDecoder.TEMPLATE_ID -> {
+                DenialDecoder denial = wrapDecoder(new DenialDecoder(), buffer, offset);
+                core.warnings.deniedUses.addUse(denial.resource(), denial.used());
                 core.holder.onMessage(buffer, offset);
                 claimPoller.pollResolvedClaims();
             }
@@ -309,6 +322,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         core.markProbes.sendProbes();
         path.earlyRemovals.endEntry(core.clock.getNowNs());
         path.expiredPositions.endEntry();
+        core.warnings.endEntry(core.holder.getEpoch());
         path.fixAcceptor.endEntry();
         fixDispatcher.dispatchActions();
         cancels.cancelOnDisconnect.endEntry(core.clock.getNowNs());
@@ -340,6 +354,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 controlDeadlineNs,
                 Math.min(core.relayedCancels.getNextDeadlineNs(), cancels.oversizedOrders.getNextDeadlineNs()));
         controlDeadlineNs = Math.min(controlDeadlineNs, cancels.limitCancels.getNextDeadlineNs());
+        controlDeadlineNs = Math.min(controlDeadlineNs, core.warnings.getNextDeadlineNs());
         long reserveDeadlineNs = Math.min(closes.reserves.getNextDeadlineNs(), closes.reviews.getNextDeadlineNs());
         long scanDeadlineNs = Math.min(cancels.scan.getNextDeadlineNs(), reserveDeadlineNs);
         return Math.min(Math.min(controlDeadlineNs, scanDeadlineNs), Math.min(creditDeadlineNs, sessionDeadlineNs));

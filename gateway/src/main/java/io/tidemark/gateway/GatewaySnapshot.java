@@ -53,6 +53,7 @@ final class GatewaySnapshot {
         cancels.oversizedOrders.writeSnapshot(output);
         cancels.limitCancels.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
+        core.warnings.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -90,5 +91,6 @@ final class GatewaySnapshot {
         cancels.oversizedOrders.readSnapshot(input);
         cancels.limitCancels.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
+        core.warnings.readSnapshot(input);
     }
 }

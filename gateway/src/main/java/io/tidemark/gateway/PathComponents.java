@@ -19,9 +19,12 @@ import io.tidemark.gateway.lifecycle.OrderLifecycle;
 import io.tidemark.gateway.lifecycle.PositionExpiries;
 import io.tidemark.gateway.order.RetractedOrders;
 import io.tidemark.gateway.state.OrderTable;
+import io.tidemark.gateway.warning.GatewayWarnings;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.settings.ExchangeSettings;
+import io.tidemark.reference.warning.WarningAudience;
+import io.tidemark.reference.warning.WarningBoard;
 import org.jspecify.annotations.Nullable;
 
 /** The components that take an order from its request to its last event. */
@@ -36,8 +39,12 @@ final class PathComponents {
     final PositionExpiries expiredPositions;
 
     PathComponents(int index, CoreComponents core, CloseComponents closes, GatewayListener listener) {
-        fixAcceptor = new FixAcceptor(index, new FixLookup(core.settings, core.orders), listener::getFixConnection);
-        events = new EventWriter(core.clock, core.contracts, core.counters, listener, fixAcceptor);
+
+        fixAcceptor = new FixAcceptor(
+                index, new FixLookup(core.settings, core.orders, core.warnings), listener::getFixConnection);
+        core.warnings.setListener(fixAcceptor::onWarning);
+        events = new EventWriter(
+                core.clock, core.contracts, core.counters, listener, fixAcceptor, core.warnings.deniedUses);
         lifecycle = new OrderLifecycle(
                 core.accounts,
                 core.contracts,
@@ -70,7 +77,18 @@ final class PathComponents {
                 core.settings, core.accounts, core.positions, core.orders, closes.reserves, events);
     }
 
-    private record FixLookup(ExchangeSettings settings, OrderTable orders) implements GatewayLookup {
+    private record FixLookup(ExchangeSettings settings, OrderTable orders, GatewayWarnings warnings)
+            implements GatewayLookup {
+        @Override
+        public WarningBoard getWarnings() {
+            return warnings.board;
+        }
+
+        @Override
+        public WarningAudience getAudience() {
+            return warnings.audience;
+        }
+
         @Override
         public ReferenceData getReferenceData() {
             return settings.getReferenceData();

@@ -15,6 +15,7 @@ import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.FrozenReportDecoder;
 import io.tidemark.protocol.wire.LeaseGrantEncoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
@@ -181,6 +182,7 @@ public final class EscrowPeers {
         } else if (templateId == PositionConfirmationDecoder.TEMPLATE_ID) {
             applyConfirmation(Messages.wrapDecoder(new PositionConfirmationDecoder(), envelope.message(), 0), nowNs);
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
+                && templateId != FrozenReportDecoder.TEMPLATE_ID
                 && templateId != SpreadCountDecoder.TEMPLATE_ID
                 && templateId != MarginTermsAckDecoder.TEMPLATE_ID
                 && templateId != RetentionNoticeDecoder.TEMPLATE_ID

@@ -39,6 +39,7 @@ import io.tidemark.ledger.valuation.RemovedCreditHolds;
 import io.tidemark.ledger.valuation.RevaluationScheduler;
 import io.tidemark.ledger.valuation.TermsCredits;
 import io.tidemark.ledger.valuation.UnreportedFillHolds;
+import io.tidemark.ledger.warning.ShardWarnings;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -56,6 +57,7 @@ import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.SettlementEffect;
 import io.tidemark.protocol.admin.Statement;
 import io.tidemark.protocol.admin.TransferRecord;
+import io.tidemark.protocol.admin.UsageQuery;
 import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
@@ -77,6 +79,7 @@ import io.tidemark.protocol.wire.ExposureReportDecoder;
 import io.tidemark.protocol.wire.FillAckDecoder;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.FractionCollectionDecoder;
+import io.tidemark.protocol.wire.FrozenReportDecoder;
 import io.tidemark.protocol.wire.LeaseRequestDecoder;
 import io.tidemark.protocol.wire.LimitDemandDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
@@ -105,6 +108,7 @@ import io.tidemark.protocol.wire.SpreadCountDecoder;
 import io.tidemark.protocol.wire.StepPermitRequestDecoder;
 import io.tidemark.protocol.wire.StepPermitReturnDecoder;
 import io.tidemark.protocol.wire.StepProbeDecoder;
+import io.tidemark.protocol.wire.WorkingLotsChangeDecoder;
 import io.tidemark.protocol.wire.WorkingLotsTotalDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.CarriedImbalance;
@@ -162,6 +166,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     private final ChangeAuthority authority;
     private final LedgerReports reports;
     private final ArchiveRecorder recorder;
+    private final ShardWarnings warnings;
 
     public Ledger(
             int index,
@@ -206,6 +211,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 changeLog,
                 leases);
         reports = new LedgerReports(shard, marks, members, deficits, leases);
+        warnings = new ShardWarnings(shard, members, monitor::isInMarginCall);
+        monitor.setMarginCallListener(warnings::reviewMarginCall);
     }
 
     @Override
@@ -270,6 +277,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 recorder.addFill(fillDecoder);
                 monitor.exposures.onFill(shard.layout.getIndexInRole(sourceGroup), fillDecoder.tradeId());
             }
+            case FrozenReportDecoder.TEMPLATE_ID -> shard.uses.onFrozenReport(sourceGroup, buffer, offset);
+            case WorkingLotsChangeDecoder.TEMPLATE_ID -> shard.uses.onWorkingLotsChange(buffer, offset);
             case PriceSetDecoder.TEMPLATE_ID -> feeds.onPriceSet(buffer, offset);
             case PollAgesDecoder.TEMPLATE_ID -> feedMonitor.onPollAges(sourceGroup, buffer, offset);
             case PositionConfirmationDecoder.TEMPLATE_ID ->
@@ -460,6 +469,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         authority.advanceRollouts();
         monitor.endEntry();
         lateMembers.endEntry();
+        warnings.endEntry();
     }
 
     /** Updates the pools of the members with new fills or confirmations. Must precede any use of those. */
@@ -495,6 +505,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         timerNs = Math.min(timerNs, receiver.getExceededLimits().getNextDeadlineNs());
         timerNs = Math.min(timerNs, lateMembers.getNextDeadlineNs());
         timerNs = Math.min(timerNs, creditHolds.getNextDeadlineNs());
+        timerNs = Math.min(timerNs, warnings.getNextDeadlineNs());
         return Math.min(timerNs, Math.min(corrector.getNextDeadlineNs(), shard.lender.getNextDeadlineNs()));
     }
 
@@ -528,6 +539,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         deficits.writeSnapshot(output);
         receiver.getExceededLimits().writeSnapshot(output);
         lateMembers.writeSnapshot(output);
+        warnings.writeSnapshot(output);
     }
 
     @Override
@@ -560,6 +572,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         deficits.readSnapshot(input);
         receiver.getExceededLimits().readSnapshot(input);
         lateMembers.readSnapshot(input);
+        warnings.readSnapshot(input);
     }
 
     public ReferenceData getReferenceData() {
@@ -662,6 +675,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public UserStore getUsers() {
         return shard.settings.getUsers();
+    }
+
+    @Override
+    public UsageQuery.UsageReader getUsage() {
+        return warnings.createReader();
     }
 
     @Override

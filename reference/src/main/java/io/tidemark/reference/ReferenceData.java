@@ -20,6 +20,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.agrona.collections.Long2LongHashMap;
 
@@ -381,5 +382,14 @@ public final class ReferenceData {
 
     public static long toLimitKey(LimitScope scope, int owner, int product) {
         return ((long) owner * Bounds.MAX_PRODUCT_COUNT + product) * 2 + (scope == LimitScope.MEMBER ? 0 : 1);
+    }
+
+    /** Returns the account {@code name} of {@code member}. One of another member, or one that fails {@code filter}, counts as unknown. */
+    public int requireOwnAccount(int member, String name, IntPredicate filter) {
+        int account = findAccount(name);
+        if (account == NOT_FOUND || getAccountMember(account) != member || !filter.test(account)) {
+            throw new InvalidInputException("unknown account " + Decimals.quote(name));
+        }
+        return account;
     }
 }

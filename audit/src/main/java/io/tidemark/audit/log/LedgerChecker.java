@@ -33,6 +33,7 @@ import io.tidemark.protocol.wire.PositionConfirmationDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.protocol.wire.WarningChangeDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.channel.Outbox;
 import java.util.stream.IntStream;
@@ -59,6 +60,7 @@ final class LedgerChecker extends GroupChecker {
     private final ExpectedFigures figures;
     private final ExpectedExpiries expiries;
     private final ExpectedCredits credits;
+    private final WarningAudit warnings;
 
     private ExpectedPositions positions;
     private int tradingDay;
@@ -74,6 +76,7 @@ final class LedgerChecker extends GroupChecker {
         shard = cluster.layout().getIndexInRole(group);
         fills = new FillSequence(cluster.layout());
         loanBook = new LoanBook(cluster);
+        warnings = new WarningAudit(loanBook);
         positions = new ExpectedPositions(
                 cluster.exchange().createPositionStore(account -> isOwnerOf(opening.getAccountMember(account))),
                 opening.getAccountCount());
@@ -172,6 +175,12 @@ final class LedgerChecker extends GroupChecker {
 
     @Override
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
+        if (destinationGroup == 0) {
+            if (Messages.getTemplateId(buffer, offset) == WarningChangeDecoder.TEMPLATE_ID) {
+                followSettlement();
+            }
+            warnings.observeSent(buffer, offset, getLogTimeNs());
+        }
         if (Messages.getTemplateId(buffer, offset) == ExpiredLotsDecoder.TEMPLATE_ID) {
             expiries.observeSent(Messages.wrapDecoder(new ExpiredLotsDecoder(), buffer, offset));
         } else if (Messages.getTemplateId(buffer, offset) == AllocationDecoder.TEMPLATE_ID) {
@@ -193,6 +202,7 @@ final class LedgerChecker extends GroupChecker {
         super.endEntry();
         compareRules();
         credits.endEntry();
+        warnings.endEntry();
         archive.observeSealedSegments();
         followSettlement();
         expiries.checkReports();

@@ -8,7 +8,8 @@ public enum AuditedPromise {
     POSITION_LIMITS("no member or group exceeds a position limit, and no account its limits"),
     DEPOSIT_USABLE("a deposit becomes usable within 1 second"),
     WITHDRAWAL_AFTER_RECALL("a withdrawal is acknowledged only after all slices are reclaimed"),
-    EVENT_ORDER("each account sees its events in order");
+    EVENT_ORDER("each account sees its events in order"),
+    WARNINGS("every margin call is announced, and each warning follows from its figures");
 
     private final String description;
 

@@ -3,6 +3,7 @@ package io.tidemark.cli.desk;
 import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
 import io.tidemark.cli.desk.limits.AccountLimitCommands;
+import io.tidemark.cli.desk.usage.UsageCommands;
 import io.tidemark.cli.desk.user.MemberTokenCommand;
 import io.tidemark.cli.desk.user.UserCommands;
 import io.tidemark.cli.trail.OrderHistoryCommand;
@@ -65,6 +66,9 @@ import picocli.CommandLine.Command;
             ReportCommands.ListOrders.class,
             ReportCommands.ListLimits.class,
             AccountLimitCommands.ListAccountLimits.class,
+            UsageCommands.ListUsage.class,
+            UsageCommands.ListWarnings.class,
+            UsageCommands.PreviewOrder.class,
             ReportCommands.ListKillSwitches.class,
             ReportCommands.ListProducts.class,
             ReportCommands.ListContracts.class,

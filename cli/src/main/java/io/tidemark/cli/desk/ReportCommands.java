@@ -7,18 +7,14 @@ import io.tidemark.cli.desk.api.ApiClient;
 import io.tidemark.cli.desk.api.ApiCommand;
 import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.cli.desk.api.Repetitions;
-import io.tidemark.cli.io.CommandFailedException;
 import io.tidemark.cli.io.Table;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.reference.model.Bounds;
 import java.io.IOException;
 import java.net.URI;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -88,15 +84,8 @@ final class ReportCommands {
         String account;
 
         final void printReport(ApiClient client, String resource, Table table) throws IOException {
-            String path = addParameter(formatPath("members", member, resource) + "?partial=true", "account", account);
-            Set<String> unreachableGroups = new LinkedHashSet<>();
-            Consumer<JsonNode> pageListener =
-                    page -> page.get("unreachable_groups").forEach(group -> unreachableGroups.add(group.asString()));
-            printRows(client.readRows(path, Integer.MAX_VALUE, pageListener), table);
-            if (!unreachableGroups.isEmpty()) {
-                throw new CommandFailedException("the list is incomplete: it lacks the " + resource + " of "
-                        + String.join(", ", unreachableGroups) + ", which did not respond");
-            }
+            printPartialRows(
+                    client, addParameter(formatPath("members", member, resource), "account", account), resource, table);
         }
     }
 

@@ -15,12 +15,12 @@ public final class Table {
     /** {@code field} is a JSON field's name, and in upper case the heading. */
     private record Column(String field, boolean isRightAligned, Function<JsonNode, String> formatter) {
         static Column createText(String field) {
-            return new Column(field, false, row -> row.get(field).asString());
+            return new Column(field, false, row -> formatCell(row.get(field)));
         }
 
         /** Shows an integer or a decimal string exactly, with thousands separators. */
         static Column createNumber(String field) {
-            return new Column(field, true, row -> groupThousands(row.get(field).asString()));
+            return new Column(field, true, row -> groupThousands(formatCell(row.get(field))));
         }
     }
 
@@ -67,6 +67,10 @@ public final class Table {
             line.add(columns.get(index).isRightAligned() ? padding + cell : cell + padding);
         }
         return line.toString().stripTrailing();
+    }
+
+    private static String formatCell(JsonNode value) {
+        return value.isNull() ? "" : value.asString();
     }
 
     private static String groupThousands(String decimal) {

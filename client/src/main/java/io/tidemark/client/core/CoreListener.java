@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import io.tidemark.protocol.warning.WarningUpdate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -33,6 +34,14 @@ public interface CoreListener {
     void onResumeGap(int gateway, int accountCount);
 
     default void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {}
+
+    /** Returns whether sessions with gateways ask for {@link #onWarnings}. */
+    default boolean receivesWarnings() {
+        return false;
+    }
+
+    /** Follows the opening of each session, and each change. {@link WarningMerger} joins the updates of several gateways. */
+    default void onWarnings(int gateway, WarningUpdate update) {}
 
     /** Returns whether the listener can resolve an index of a gateway's message. Otherwise that message waits for {@link #onDirectory}. */
     default boolean isAccountKnown(int account) {

@@ -4,6 +4,7 @@ import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.warning.WarningUpdate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
@@ -16,6 +17,7 @@ import io.tidemark.protocol.wire.ResumeGapDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
 import io.tidemark.protocol.wire.UserNameDecoder;
+import io.tidemark.protocol.wire.WarningUpdateDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.Selector;
@@ -204,6 +206,8 @@ final class GroupSession implements LeaderTracker.Listener {
             case OrderWindowDecoder.TEMPLATE_ID -> onOrderWindow(Messages.wrapDecoder(orderWindow, buffer, offset));
             case UserNameDecoder.TEMPLATE_ID ->
                 listener.onUserName(Messages.wrapDecoder(new UserNameDecoder(), buffer, offset));
+            case WarningUpdateDecoder.TEMPLATE_ID ->
+                listener.onWarnings(group, WarningUpdate.decodeMessage(buffer, offset));
             case SessionOpenedDecoder.TEMPLATE_ID ->
                 onSessionOpened(Messages.wrapDecoder(new SessionOpenedDecoder(), buffer, offset));
             case TransferResultDecoder.TEMPLATE_ID ->
@@ -227,6 +231,7 @@ final class GroupSession implements LeaderTracker.Listener {
                         .resumePosition(eventPosition)
                         .dropCopy(Messages.toFlag(mode == SessionOptions.Mode.DROP_COPY))
                         .usesWindow(Messages.toFlag(window != null))
+                        .warnings(Messages.toFlag(listener.receivesWarnings()))
                         .cancelOnDisconnect(Messages.toFlag(mode == SessionOptions.Mode.CANCEL_ON_DISCONNECT)));
     }
 

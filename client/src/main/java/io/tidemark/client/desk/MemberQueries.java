@@ -1,6 +1,7 @@
 package io.tidemark.client.desk;
 
 import io.tidemark.client.AdminCaller;
+import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.ArchivePage;
 import io.tidemark.protocol.admin.ArchiveQuery;
@@ -8,9 +9,13 @@ import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.LimitUse;
+import io.tidemark.protocol.admin.OrderPreview;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Statement;
+import io.tidemark.protocol.admin.UsageQuery;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -96,6 +101,57 @@ public sealed class MemberQueries permits RiskDesk {
             String member, @Nullable String account, ClusterPage.Cursor cursor) throws IOException {
         return readGatewayPage(
                 member, account, cursor, start -> new GatewayQuery.ListPositions(member, account, start));
+    }
+
+    /** Lists the current warnings of {@code member}, or of all members if it is null, newest first. */
+    public List<LimitUse> listWarnings(@Nullable String member) throws IOException {
+        return readPartialWarnings(member, /* isHistory= */ false)
+                .requireComplete()
+                .rows();
+    }
+
+    /** Like {@link #listWarnings}, but it skips and names the unreachable groups. With {@code isHistory} it has the latest 10 changes of each limit's level. */
+    public PartialPage<LimitUse> readPartialWarnings(@Nullable String member, boolean isHistory) throws IOException {
+        IntStream gateways = member == null ? calls.getLayout().listGroups(Role.GATEWAY) : listGateways(member, null);
+        PartialPage<LimitUse> page = calls.readReachablePages(
+                IntStream.concat(calls.getLayout().listGroups(Role.LEDGER), gateways),
+                start -> new UsageQuery.ListWarnings(member, isHistory, start));
+        return page.withRows(page.rows().stream()
+                .sorted(Comparator.comparingLong(LimitUse::timeUs).reversed())
+                .toList());
+    }
+
+    /** Lists the use of the member's funds and of its, its groups' and its accounts' limits, or of those that bind {@code account}. */
+    public List<LimitUse> listUsage(String member, @Nullable String account) throws IOException {
+        return readPartialUsage(member, account, /* product= */ null)
+                .requireComplete()
+                .rows();
+    }
+
+    /** Like {@link #listUsage}, but it skips and names the unreachable groups. A {@code product} selects its position limits, also unused ones. */
+    public PartialPage<LimitUse> readPartialUsage(String member, @Nullable String account, @Nullable String product)
+            throws IOException {
+        PartialPage<LimitUse> page = calls.readReachablePages(
+                IntStream.concat(calls.getLayout().listGroups(Role.LEDGER), listGateways(member, account)),
+                start -> new UsageQuery.ListUsage(member, account, product, start));
+        return page.withRows(page.rows().stream()
+                .sorted(Comparator.comparing(LimitUse::scope).thenComparing(LimitUse::id))
+                .toList());
+    }
+
+    /** Returns what a new order would freeze, and the first check that it would fail. For a user with a list of accounts, it omits the member's and the group's limits. */
+    public OrderPreview previewOrder(UsageQuery.PreviewOrder order) throws IOException {
+        int gateway = calls.callAuthority(new LedgerRequest.LocateMember(order.member(), order.account()))
+                .gateways()
+                .get(0);
+        OrderPreview preview = calls.callGroup(gateway, order);
+        return preview.addLimits(
+                order.side(),
+                calls.readPages(
+                                calls.getLayout().listGroups(Role.LEDGER),
+                                start -> new UsageQuery.ListUsage(
+                                        order.member(), order.account(), preview.product(), start))
+                        .toList());
     }
 
     /** Returns the statement of a settled day. The current day is {@link ExchangeInfo#tradingDay}. */

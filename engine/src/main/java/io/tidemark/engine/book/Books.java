@@ -25,7 +25,10 @@ public final class Books {
     /** An element is valid only if it is not empty and has the expected side and price, because levels are reused. */
     private final PriceLevel[] cachedLevels = new PriceLevel[1 << LEVEL_CACHE_BITS];
 
-    public Books(BookOrderPool pool, int contractCount) {
+    public final WorkingLotsChanges workingLots;
+
+    public Books(BookOrderPool pool, int contractCount, WorkingLotsChanges workingLots) {
+        this.workingLots = workingLots;
         maker = new BookOrder(pool);
         neighbour = new BookOrder(pool);
         addContracts(contractCount);
@@ -44,6 +47,7 @@ public final class Books {
     public void addOrder(BookOrder order) {
         PriceLevel level = getOrAddLevel(order);
         order.setResting(true);
+        workingLots.countRestingLots(order, /* sign= */ 1);
         order.setPrevious(level.lastSlot);
         order.setNext(NO_SLOT);
         if (level.lastSlot == NO_SLOT) {
@@ -73,6 +77,7 @@ public final class Books {
                 sides[level.sideIndex].removeLevel(order);
             }
         }
+        workingLots.countRestingLots(order, /* sign= */ -1);
         order.setResting(false);
         orderCount--;
     }

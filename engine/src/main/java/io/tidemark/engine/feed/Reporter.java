@@ -7,8 +7,11 @@ import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.warning.LimitExcess;
 import io.tidemark.protocol.wire.BarrierEncoder;
 import io.tidemark.protocol.wire.DayClosedEncoder;
+import io.tidemark.protocol.wire.DenialDecoder;
+import io.tidemark.protocol.wire.DeniedLotsEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EpochFencedEncoder;
 import io.tidemark.protocol.wire.FillReportEncoder;
@@ -23,6 +26,8 @@ import io.tidemark.reference.model.MarginMath;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.agrona.sbe.MessageEncoderFlyweight;
 
 /** Tells gateways and ledger shards what happened to orders. */
@@ -38,6 +43,9 @@ public final class Reporter {
     private final FixedMessage<FillReportEncoder> fillReport;
     private final EpochFencedEncoder epochFenced = new EpochFencedEncoder();
     private final BarrierEncoder barrier = new BarrierEncoder();
+
+    /** By position limit, the use that a denial of the current entry has stated. */
+    private final Map<Long, Long> deniedUses = new HashMap<>();
 
     private long wallTimeUs;
 
@@ -63,6 +71,7 @@ public final class Reporter {
 
     public void beginEntry(long entryWallTimeUs) {
         wallTimeUs = entryWallTimeUs;
+        deniedUses.clear();
     }
 
     /** Reports one side of a trade. {@code lotMargin} is the margin of one lot at {@code price}. */
@@ -113,6 +122,19 @@ public final class Reporter {
         if (accountGroup != ReferenceData.NO_GROUP && layout.getOwnerShard(accountGroup) != memberShard) {
             sendFillReport(layout.getOwnerShard(accountGroup));
         }
+    }
+
+    public void onDenial(DenialDecoder denial) {
+        deniedUses.put(denial.resource(), denial.used());
+    }
+
+    /** Precedes the refusal of {@code order} for the position limit {@code resource}. */
+    public void reportDeniedLots(BookOrder order, long resource) {
+        writer.send(
+                order.getGateway(),
+                writer.begin(new DeniedLotsEncoder())
+                        .resource(resource)
+                        .used(deniedUses.getOrDefault(resource, LimitExcess.UNKNOWN_USE)));
     }
 
     public void reportAdmission(BookOrder order) {

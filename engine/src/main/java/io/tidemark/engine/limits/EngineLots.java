@@ -203,6 +203,10 @@ public final class EngineLots {
         return wait;
     }
 
+    public long getClaimedResource(LotWait wait) {
+        return getDemand(wait.order, wait.claimedLimit).getSlice().getResource();
+    }
+
     public OrderLots copyLots(BookOrder order) {
         LotWait wait = findWait(order);
         List<OrderLots.Version> versions = new ArrayList<>();

@@ -99,6 +99,7 @@ public final class LimitCheck {
                 refusal = wait.claimedLimit == EngineLots.MEMBER_LIMIT
                         ? Reason.MEMBER_POSITION_LIMIT
                         : Reason.GROUP_POSITION_LIMIT;
+                reporter.reportDeniedLots(wait.order, lots.getClaimedResource(wait));
             }
             refuseVersion(wait.order, refusal == Reason.NONE ? Reason.CREDIT_UNAVAILABLE : refusal);
         }
@@ -158,7 +159,9 @@ public final class LimitCheck {
             matcher.placeOrder(order);
         } else {
             lots.releaseLots(order, Math.max(0, -extraLots));
-            order.setOpening(isOpening || order.isOpening());
+            if (isOpening && !order.isOpening()) {
+                matcher.convertToOpening(order);
+            }
             order.setGatewayQuantity(order.isOpening() ? gatewayQuantity : quantity);
             matcher.amendOrder(order, quantity, price, isConditional && !order.isOpening() ? 0 : lotMargin, sequence);
         }

@@ -148,7 +148,9 @@ public final class Matcher {
             dequeueOrder(order);
             order.setSequence(sequence);
         }
+        books.workingLots.countRestingLots(order, /* sign= */ -1);
         order.setQuantity(quantity);
+        books.workingLots.countRestingLots(order, /* sign= */ 1);
         order.setPrice(price);
         order.setLotMargin(lotMargin);
         if (heldClaim) {
@@ -158,6 +160,11 @@ public final class Matcher {
             order.setDeadlineNs(holder.getParkDeadlineNs());
             placeOrder(order);
         }
+    }
+
+    void convertToOpening(BookOrder close) {
+        close.setOpening(true);
+        books.workingLots.countRestingLots(close, /* sign= */ 1);
     }
 
     public void cancelOrder(BookOrder order, Reason reason) {
@@ -441,6 +448,7 @@ public final class Matcher {
         pacer.spendOrder(taker.getGateway());
         lots.spendLots(maker, quantity);
         lots.spendLots(taker, quantity);
+        books.workingLots.countIncomingFill(taker, quantity);
         reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin, Reason.NONE);
         reporter.reportFill(
                 referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin, deskOrders.getKind(taker));
@@ -460,6 +468,7 @@ public final class Matcher {
         int quantity = order.getQuantity();
         order.setFilledQuantity(quantity);
         lots.spendLots(order, quantity);
+        books.workingLots.countIncomingFill(order, quantity);
         reporter.reportFill(
                 referenceData, order, tradeId, order.getPrice(), quantity, lotMargin, deskOrders.getKind(order));
         marks.recordOffBookFill(order);

@@ -2,6 +2,11 @@ package io.tidemark.engine.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.settings.ExchangeSettings;
 import java.util.Comparator;
 import java.util.NavigableSet;
 import java.util.SplittableRandom;
@@ -14,7 +19,7 @@ class BooksTest {
     @ValueSource(booleans = {false, true})
     void bookWithMoreLevelsThanTheArrayKeepsPriceTimePriority(boolean isBuy) {
         var pool = new BookOrderPool(0);
-        var books = new Books(pool, 1);
+        var books = new Books(pool, 1, createUnusedChanges());
         var random = new SplittableRandom(1);
         NavigableSet<BookOrder> expected =
                 new TreeSet<>(Comparator.<BookOrder>comparingLong(order -> isBuy ? -order.getPrice() : order.getPrice())
@@ -39,5 +44,15 @@ class BooksTest {
                                     ? BookOrderPool.NO_SLOT
                                     : expected.first().getSlot());
         }
+    }
+
+    /** Only opening orders use it, and these tests have none. */
+    private static WorkingLotsChanges createUnusedChanges() {
+        MessageSink sink = (group, buffer, offset, length) -> {};
+        return new WorkingLotsChanges(
+                new GroupLayout(1, 1, 1),
+                new ExchangeSettings(ReferenceData.builder().build()),
+                sink,
+                new MessageWriter(sink));
     }
 }

@@ -6,6 +6,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.MessageSink;
 import io.tidemark.protocol.wire.AllocationEncoder;
 import io.tidemark.protocol.wire.DenialEncoder;
+import java.util.function.ToLongFunction;
 
 /** Sends a shard's messages to the holders, and records the effect of each in its loan. */
 final class HolderChannels {
@@ -16,6 +17,9 @@ final class HolderChannels {
     private final DenialEncoder denialEncoder = new DenialEncoder();
 
     private long nowNs;
+
+    /** As {@link Lender#setUseEstimator}. */
+    ToLongFunction<Pool> useEstimator = pool -> 0;
 
     HolderChannels(MessageSink sink) {
         this.sink = sink;
@@ -62,7 +66,7 @@ final class HolderChannels {
         writer.send(loan.holder, allocationEncoder);
     }
 
-    void sendDenial(Pool pool, WaitingRequest request, long threshold) {
+    void sendDenial(Pool pool, WaitingRequest request, long threshold, long availableBound) {
         Loan loan = request.loan;
 
         writer.begin(denialEncoder)
@@ -71,6 +75,7 @@ final class HolderChannels {
                 .returnedTotal(loan.returnedTotal)
                 .epoch(loan.epoch)
                 .lentElsewhere(0)
+                .used(pool.computeUse(availableBound, useEstimator))
                 .requestNumber(request.requestNumber);
         writer.send(loan.holder, denialEncoder);
     }

@@ -26,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -80,6 +81,11 @@ public final class Lender {
         firstUnfencedEpoch = new int[holderCount];
         firstUnreclaimedEpoch = new int[holderCount];
         lastLentEpoch = new int[holderCount];
+    }
+
+    /** Sets the source of the use that a denial states if the loans do not show it. No decision depends on it. */
+    public void setUseEstimator(ToLongFunction<Pool> estimator) {
+        holders.useEstimator = estimator;
     }
 
     public void beginEntry(long nowNs) {

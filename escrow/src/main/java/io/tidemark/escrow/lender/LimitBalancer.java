@@ -103,7 +103,7 @@ final class LimitBalancer {
             otherLots += other == loan && loan.allowance > 0 ? 0 : other.getRecoverable();
         }
         if (request.smallestClaim > ownLots + otherLots) {
-            holders.sendDenial(pool, request, Math.max(0, otherLots) + 1);
+            holders.sendDenial(pool, request, Math.max(0, otherLots) + 1, ownLots + otherLots);
             return true;
         }
         if (nowNs >= request.getDeadlineNs()) {

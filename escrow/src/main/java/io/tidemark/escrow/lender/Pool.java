@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,6 +251,12 @@ public final class Pool {
         return bound
                 - MarginMath.multiplyDivide(
                         Math.max(0, reachable), requiredTotal - request.requiredAmount, requiredTotal);
+    }
+
+    /** Returns how much is frozen or settled. A bound on what is available shows that exactly after a sweep, and otherwise gives a minimum. */
+    long computeUse(long availableBound, ToLongFunction<Pool> estimator) {
+        long minUse = Math.max(settledTarget, capacityTarget - availableBound);
+        return isSwept() ? minUse : Math.max(minUse, estimator.applyAsLong(this));
     }
 
     /** Returns what the waiting claims of all holders lack. */

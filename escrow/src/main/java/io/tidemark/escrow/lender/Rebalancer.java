@@ -157,7 +157,7 @@ final class Rebalancer {
                 // Slack above the bound keeps small price moves from revoking the denial.
                 long threshold = Math.min(request.smallestClaim, SaturatingMath.add(bound, bound + 1));
                 pool.setDenialThreshold(request.loan, threshold);
-                holders.sendDenial(pool, request, threshold);
+                holders.sendDenial(pool, request, threshold, bound);
                 if (pool.isSwept()) {
                     pool.exhaustedUntilNs = nowNs + EXHAUSTED_DURATION_NS;
                 }

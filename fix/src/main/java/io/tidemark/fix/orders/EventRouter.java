@@ -75,7 +75,14 @@ public final class EventRouter {
         if (answeredId != null) {
             session.orders.retireId(answeredId);
             FixOrder order = answeredId.getOrder();
-            reports.sendCancelReject(session, order, answeredId, order.getClOrdId(), isReplace, event.reason());
+            reports.sendCancelReject(
+                    session,
+                    order,
+                    answeredId,
+                    order.getClOrdId(),
+                    isReplace,
+                    event.reason(),
+                    reports.describeExcess(session, event));
         }
     }
 

@@ -25,6 +25,7 @@ import io.tidemark.fix.store.FieldWriter;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.UserIds;
+import io.tidemark.protocol.warning.LimitExcess;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -84,7 +85,7 @@ public final class Reports {
             }
         }
         if (event.eventType() == EventType.REJECTED) {
-            addRejectReason(report, event.reason(), null);
+            addRejectReason(report, event.reason(), describeExcess(session, event));
         } else if (event.reason() != Reason.NONE) {
             report.addText(FIX44Tags.Text, getCode(event.reason()));
         }
@@ -144,6 +145,18 @@ public final class Reports {
             ClOrdId origClOrdId,
             boolean isReplace,
             Reason reason) {
+        sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, reason, /* text= */ null);
+    }
+
+    /** {@code text} replaces the reason's code. */
+    void sendCancelReject(
+            FixSession session,
+            @Nullable FixOrder order,
+            ClOrdId clOrdId,
+            ClOrdId origClOrdId,
+            boolean isReplace,
+            Reason reason,
+            @Nullable String text) {
         int rejectReason = switch (reason) {
             case UNKNOWN_ORDER -> order == null ? CxlRejReasonValues.UnknownOrder : CxlRejReasonValues.TooLateToCancel;
             case DUPLICATE_ORDER_ID -> CxlRejReasonValues.DuplicateClOrdID;
@@ -161,7 +174,7 @@ public final class Reports {
                                 ? CxlRejResponseToValues.OrderCancelReplaceRequest
                                 : CxlRejResponseToValues.OrderCancelRequest)
                 .addInteger(FIX44Tags.CxlRejReason, rejectReason)
-                .addText(FIX44Tags.Text, getCode(reason));
+                .addText(FIX44Tags.Text, text != null ? text : getCode(reason));
         sender.send(session, FIX44MsgTypes.OrderCancelReject, reject);
     }
 
@@ -185,6 +198,19 @@ public final class Reports {
             report.addText(FIX44Tags.Text, text != null ? text : getCode(reason));
         }
         sender.send(session, FIX44MsgTypes.OrderMassCancelReport, report);
+    }
+
+    /** Returns the reason's code with the figures of the limit, or null if the event has none or the session has not asked for warnings. */
+    @Nullable
+    String describeExcess(FixSession session, AccountEventDecoder event) {
+        if (!session.receivesWarnings || !LimitExcess.hasFigures(event.eventType(), event.reason())) {
+            return null;
+        }
+        LimitExcess excess = LimitExcess.create(event.reason(), event.tradeId(), event.amount());
+        boolean isUseHidden =
+                LimitExcess.isShared(event.reason()) && lookup.getUsers().findAccounts(session.userId) != null;
+        return getCode(event.reason()) + (excess.used() == null || isUseHidden ? "" : " used=" + excess.used())
+                + " needed=" + excess.needed();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {

@@ -32,6 +32,7 @@ public final class SessionLifecycle {
     private final SequenceResets resets;
     private final Resends resends;
     private final Outages outages;
+    public final WarningNews warnings;
     private final FixSender sender;
     private final Queue<FixAction> actions;
     private final LongFunction<ConnectionListener> connections;
@@ -53,6 +54,7 @@ public final class SessionLifecycle {
         this.resets = resets;
         this.resends = resends;
         this.outages = outages;
+        warnings = new WarningNews(lookup, sessions, sender);
         this.sender = sender;
         this.actions = actions;
         this.connections = connections;
@@ -184,6 +186,7 @@ public final class SessionLifecycle {
             throw InboundMessage.createValueError(DROP_COPY_TAG, "must be Y, because this user's role may not trade");
         }
         boolean cancelsOnDisconnect = logon.getFlag(CANCEL_ON_DISCONNECT_TAG);
+        boolean receivesWarnings = logon.getFlag(WarningNews.WARNINGS_TAG);
         long clientExpectedSeqNum = getNextExpectedSeqNum(logon);
         long sendingTimeUs = MessageChecks.checkSendingTime(logon, sender.getWallTimeMs());
         Delivery delivery = session.delivery;
@@ -206,6 +209,7 @@ public final class SessionLifecycle {
                     FIX44Tags.NextExpectedMsgSeqNum, "exceeds the gateway's next number " + responseSeqNum);
         }
         session.isDropCopy = isDropCopy;
+        session.receivesWarnings = receivesWarnings;
         session.heartbeatIntervalNs = TimeUnit.SECONDS.toNanos(heartbeatSeconds);
         recordReceipt(session);
         attachConnection(session, connectionId, responseSeqNum);
@@ -233,6 +237,9 @@ public final class SessionLifecycle {
         }
         if (clientExpectedSeqNum > 0 && clientExpectedSeqNum < responseSeqNum) {
             resends.serveResendRequest(session, clientExpectedSeqNum, responseSeqNum);
+        }
+        if (receivesWarnings) {
+            warnings.sendCurrentWarnings(session);
         }
         runSessionTimers(session);
         if (cancelsOnDisconnect) {

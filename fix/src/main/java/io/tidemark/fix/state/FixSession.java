@@ -37,6 +37,10 @@ public final class FixSession {
 
     public long connectionId = NO_CONNECTION;
     public boolean isDropCopy;
+
+    /** Whether its latest Logon has asked for warnings. {@code WarningNews} stores this. */
+    public boolean receivesWarnings;
+
     public long heartbeatIntervalNs;
     public long lastReceiveTimeNs;
     public long lastSendTimeNs;

@@ -2,6 +2,8 @@ package io.tidemark.fix.state;
 
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.warning.WarningAudience;
+import io.tidemark.reference.warning.WarningBoard;
 import org.jspecify.annotations.Nullable;
 
 /** What the FIX acceptor reads from its gateway. */
@@ -22,6 +24,10 @@ public interface GatewayLookup {
     ReferenceData getReferenceData();
 
     UserStore getUsers();
+
+    WarningBoard getWarnings();
+
+    WarningAudience getAudience();
 
     /** During an event, returns the state that includes the event. */
     @Nullable

@@ -8,10 +8,12 @@ import io.tidemark.gateway.state.GatewayCounters;
 import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.UnconfirmedRequest;
+import io.tidemark.gateway.warning.DeniedUses;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.UserIds;
+import io.tidemark.protocol.warning.LimitExcess;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -19,6 +21,7 @@ import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.reference.model.MarginMath;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers, encodes and counts account events. */
@@ -33,14 +36,17 @@ public final class EventWriter {
     private final GatewayCounters counters;
     private final GatewayListener listener;
     private final FixAcceptor fixAcceptor;
+    private final DeniedUses deniedUses;
 
     public EventWriter(
             LogClock clock,
             Contracts contracts,
             GatewayCounters counters,
             GatewayListener listener,
-            FixAcceptor fixAcceptor) {
+            FixAcceptor fixAcceptor,
+            DeniedUses deniedUses) {
         this.clock = clock;
+        this.deniedUses = deniedUses;
         this.contracts = contracts;
         this.counters = counters;
         this.listener = listener;
@@ -99,6 +105,14 @@ public final class EventWriter {
                 .timeInForce(request.isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY);
         putValues(request.quantity, request.price, 0, request.freezePrice);
         event.tradeId(reason == Reason.DUPLICATE_ORDER_ID ? account.getHighestOrderId() : 0);
+        putExcess(
+                account,
+                reason,
+                request.contract,
+                request.isBuy,
+                request.price,
+                request.quantity,
+                request.claim.deniedCents);
         emitEvent(account, EventType.REJECTED, request.requestId, request.userNumber, reason);
     }
 
@@ -106,12 +120,30 @@ public final class EventWriter {
         counters.countReject(reason);
         putOrder(undecidedOrder.orderId, undecidedOrder);
         putValues(undecidedOrder.quantity, undecidedOrder.getLimitPrice(), 0, undecidedOrder.freezePrice);
+        putExcess(
+                account,
+                reason,
+                undecidedOrder.contract,
+                undecidedOrder.isBuy,
+                undecidedOrder.getLimitPrice(),
+                undecidedOrder.quantity,
+                /* deniedCents= */ 0);
         emitEvent(account, EventType.REJECTED, undecidedOrder.requestId, undecidedOrder.userNumber, reason);
     }
 
     public void emitReplaceRejected(AccountState account, Request request, @Nullable Order order, Reason reason) {
         putOrder(request.orderId, order);
         putValues(request.quantity, request.price, 0, request.freezePrice);
+        if (order != null) {
+            putExcess(
+                    account,
+                    reason,
+                    order.contract,
+                    order.isBuy,
+                    request.price,
+                    request.quantity - order.quantity,
+                    request.claim.deniedCents);
+        }
         emitEvent(account, EventType.REPLACE_REJECTED, request.requestId, request.userNumber, reason);
     }
 
@@ -132,6 +164,14 @@ public final class EventWriter {
         putOrder(order.orderId, order);
         boolean isTooLate = reason == Reason.UNKNOWN_ORDER || reason == Reason.INVALID_QUANTITY;
         putValues(pending.quantity, pending.price, 0, isTooLate ? Messages.NO_PRICE : pending.freezePrice);
+        putExcess(
+                account,
+                reason,
+                order.contract,
+                order.isBuy,
+                pending.price,
+                pending.quantity - order.quantity,
+                /* deniedCents= */ 0);
         emitEvent(
                 account,
                 isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED,
@@ -159,6 +199,29 @@ public final class EventWriter {
                     .side(Side.NULL_VAL)
                     .effect(Effect.NULL_VAL)
                     .timeInForce(TimeInForce.NULL_VAL);
+        }
+    }
+
+    /** Adds the figures of a rejection for the member's funds or a position limit. With {@code deniedCents} 0, the need follows from {@code addedLots}. */
+    private void putExcess(
+            AccountState account,
+            Reason reason,
+            int contract,
+            boolean isBuy,
+            long price,
+            long addedLots,
+            long deniedCents) {
+        if (!LimitExcess.isShared(reason)) {
+            return;
+        }
+        event.tradeId(deniedUses.findUse(reason, account, contracts.getProduct(contract), isBuy));
+        if (LimitExcess.isInLots(reason)) {
+            event.amount(Math.max(0, addedLots) * contracts.getWeight(contract));
+        } else if (deniedCents > 0) {
+            event.amount(deniedCents);
+        } else {
+            event.amount(MarginMath.multiplySaturated(
+                    Math.max(0, addedLots), contracts.computeOpeningFreeze(contract, isBuy, price)));
         }
     }
 

@@ -14,16 +14,16 @@ import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.Positions;
 import io.tidemark.gateway.state.UnconfirmedRequest;
-import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.CreditChecks;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
+import io.tidemark.protocol.admin.OrderPreview;
 import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.admin.UsageQuery;
 import io.tidemark.protocol.admin.WorkingLots;
-import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
@@ -47,6 +47,8 @@ public final class GatewayReader implements GroupView.GatewayView {
     private final CreditCheck credit;
     private final ParkedRequests parkedRequests;
     private final GatewayCounters counters;
+    private final AccountUsageReader usage;
+    private final OrderPreviews previews;
 
     public GatewayReader(
             ExchangeSettings settings,
@@ -57,7 +59,11 @@ public final class GatewayReader implements GroupView.GatewayView {
             Holder holder,
             CreditCheck credit,
             ParkedRequests parkedRequests,
-            GatewayCounters counters) {
+            GatewayCounters counters,
+            AccountUsageReader usage,
+            OrderPreviews previews) {
+        this.usage = usage;
+        this.previews = previews;
         this.settings = settings;
         this.accounts = accounts;
         this.contracts = contracts;
@@ -190,6 +196,16 @@ public final class GatewayReader implements GroupView.GatewayView {
     }
 
     @Override
+    public UsageQuery.UsageReader getUsage() {
+        return usage;
+    }
+
+    @Override
+    public OrderPreview previewOrder(UsageQuery.PreviewOrder query, @Nullable IntPredicate accountFilter) {
+        return previews.previewOrder(query, accountFilter == null ? account -> true : accountFilter);
+    }
+
+    @Override
     public List<CreditChecks> listCreditChecks() {
         long[] requestCounts = new long[settings.getReferenceData().getMemberCount()];
         for (Slice slice : holder.getSlices()) {
@@ -278,13 +294,7 @@ public final class GatewayReader implements GroupView.GatewayView {
         if (accountName == null) {
             return accountFilter;
         }
-        ReferenceData referenceData = settings.getReferenceData();
-        int selectedAccount = referenceData.findAccount(accountName);
-        if (selectedAccount == ReferenceData.NOT_FOUND
-                || referenceData.getAccountMember(selectedAccount) != member
-                || !accountFilter.test(selectedAccount)) {
-            throw new InvalidInputException("unknown account " + Decimals.quote(accountName));
-        }
+        int selectedAccount = settings.getReferenceData().requireOwnAccount(member, accountName, accountFilter);
         return account -> account == selectedAccount;
     }
 

@@ -156,6 +156,12 @@ public final class Contracts {
         return OffMarketLoss.computeOpeningExcess(computeLoss(contract, isBuy, price), lotMargin);
     }
 
+    /** Returns what each lot of a new opening order freezes: its margin and its loss. */
+    public long computeOpeningFreeze(int contract, boolean isBuy, long price) {
+        long margin = computeLotMargin(contract, selectFreezePrice(contract, price));
+        return margin + computeOpeningLoss(contract, isBuy, price, margin);
+    }
+
     /** Returns {@code price}, or the daily limit for a market order. */
     public long getWorstPrice(int contract, boolean isBuy, long price) {
         if (price != Messages.NO_PRICE) {

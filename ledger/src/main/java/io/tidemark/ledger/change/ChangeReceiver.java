@@ -133,6 +133,7 @@ public final class ChangeReceiver {
             case HeldLotsChangeDecoder.TEMPLATE_ID -> {
                 HeldLotsChangeDecoder change = Messages.wrapDecoder(new HeldLotsChangeDecoder(), buffer, offset);
                 shard.lender.addHeldLots(change.resource(), change.weightedLots());
+                shard.uses.changes.addResource(change.resource());
             }
             case RegroupingProbeDecoder.TEMPLATE_ID ->
                 onProbe(Messages.wrapDecoder(new RegroupingProbeDecoder(), buffer, offset));

@@ -1,6 +1,7 @@
 package io.tidemark.ledger.funds;
 
 import io.tidemark.escrow.lender.Pool;
+import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.ledger.lease.GrantedLeases;
 import io.tidemark.ledger.state.LedgerCounter;
 import io.tidemark.ledger.state.LedgerMember;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns members' figures into pool targets and holds, margin calls and shortfall cancels. */
@@ -70,6 +72,8 @@ public final class FundsMonitor {
     /** A cache for one entry, so it is not in snapshots. */
     private @Nullable StaleExposure staleExposure;
 
+    private Consumer<LedgerMember> marginCallListener = member -> {};
+
     public FundsMonitor(
             Shard shard,
             Marks marks,
@@ -99,6 +103,7 @@ public final class FundsMonitor {
     public void onMarginChanged(LedgerMember member) {
         shard.lender.setTargets(shard.getFundsPool(member), member.getTargetEquity(), Math.max(0, sumMargin(member)));
         updateHold(member);
+        shard.uses.changes.addResource(ResourceIds.getFunds(member.index));
     }
 
     void requireMarginCallReview(LedgerMember member) {
@@ -194,6 +199,15 @@ public final class FundsMonitor {
         staleExposure = null;
     }
 
+    /** {@code listener} receives each member whose margin call has started or ended. */
+    public void setMarginCallListener(Consumer<LedgerMember> listener) {
+        marginCallListener = listener;
+    }
+
+    public boolean isInMarginCall(int member) {
+        return membersInMarginCall.get(member);
+    }
+
     public int getMarginCallCount() {
         return membersInMarginCall.cardinality();
     }
@@ -276,6 +290,7 @@ public final class FundsMonitor {
         unconfirmedMarginCalls.remove(member.index);
         if (isInMarginCall != membersInMarginCall.get(member.index)) {
             membersInMarginCall.set(member.index, isInMarginCall);
+            marginCallListener.accept(member);
             MarginCallStatusEncoder status = shard.writer
                     .begin(new MarginCallStatusEncoder())
                     .member(member.index)

@@ -37,6 +37,8 @@ public final class PositionLimits {
     /** Applies a new default limit and returns the resources being recalled. */
     public List<Long> applyDefault(ReferenceUpdate.SetDefaultLimit update) {
         int product = shard.getReferenceData().requireProduct(update.product());
+        shard.listOwners(update.scope())
+                .forEach(owner -> listSides(update.scope(), owner, product).forEach(shard.uses.changes::addResource));
         return recallSlices(shard.listOwners(update.scope())
                 .boxed()
                 .flatMapToLong(owner -> listSides(update.scope(), owner, product))
@@ -119,6 +121,7 @@ public final class PositionLimits {
             ReferenceData referenceData = shard.getReferenceData();
             Contract contract = referenceData.getContract(fill.contract());
             long resource = ResourceIds.getLimit(scope, owner, contract.product(), Members.isLongSide(fill));
+            shard.uses.onFill(resource, fill, contract.weight());
             if (fill.reasonRaw() == Reason.TRADE_BUSTED.value() && fill.effect() == Effect.OPEN) {
                 shard.lender.addHeldLots(resource, (long) fill.quantity() * contract.weight());
                 return;
@@ -139,6 +142,7 @@ public final class PositionLimits {
             Pool pool = shard.lender.getPool(resource);
             shard.lender.setCapacityTarget(pool, getLimit(resource));
             shard.lender.startRecall(pool);
+            shard.uses.changes.addResource(resource);
         }
         return recalled;
     }

@@ -5,6 +5,7 @@ import io.tidemark.escrow.lender.Pool;
 import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.ledger.usage.ReportedUses;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.base.Snapshots;
@@ -30,6 +31,7 @@ public final class Shard {
     public final Lender lender;
     public final Outbox outbox;
     public final MessageWriter writer;
+    public final ReportedUses uses;
     private final Map<LedgerCounter, MutableLong> counters = new EnumMap<>(LedgerCounter.class);
     private long nowNs;
     private long wallTimeUs;
@@ -47,6 +49,7 @@ public final class Shard {
         this.outbox = outbox;
         settings = new ExchangeSettings(referenceData);
         writer = new MessageWriter(outbox);
+        uses = new ReportedUses(layout.gatewayCount());
         lender = new Lender(layout, opening, policy, outbox, this::getInitialCapacity);
         for (LedgerCounter counter : LedgerCounter.values()) {
             counters.put(counter, new MutableLong());

@@ -30,6 +30,7 @@ public sealed interface AdminRequest<R>
                 ArchiveQuery,
                 CancelRequest,
                 GatewayQuery,
+                UsageQuery,
                 LedgerRequest {
     boolean isServedBy(Role role);
 

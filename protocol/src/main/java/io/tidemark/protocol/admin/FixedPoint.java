@@ -1,6 +1,7 @@
 package io.tidemark.protocol.admin;
 
 import com.fasterxml.jackson.annotation.JacksonAnnotationsInside;
+import com.fasterxml.jackson.annotation.JsonFormat;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Prices;
@@ -65,6 +66,20 @@ public final class FixedPoint {
     @JsonSerialize(converter = RateFormatter.class)
     @JsonDeserialize(using = RateParser.class)
     public @interface Rate {}
+
+    /** A {@code BigDecimal} whose scale depends on the row. */
+    @Retention(RetentionPolicy.RUNTIME)
+    @JacksonAnnotationsInside
+    @JsonFormat(shape = JsonFormat.Shape.STRING)
+    @JsonDeserialize(converter = BigDecimalParser.class)
+    public @interface Decimal {}
+
+    static final class BigDecimalParser extends StdConverter<String, BigDecimal> {
+        @Override
+        public BigDecimal convert(String text) {
+            return new BigDecimal(text);
+        }
+    }
 
     static final class CentsFormatter extends StdConverter<Long, String> {
         @Override

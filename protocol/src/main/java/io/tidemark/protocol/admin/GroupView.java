@@ -20,7 +20,10 @@ public interface GroupView {
         List<HeldFunds> listHeldFunds(@Nullable String member);
     }
 
-    interface GatewayView extends HolderView {
+    interface GatewayView extends HolderView, UsageQuery.UsageView {
+        /** An account that fails {@code accountFilter} counts as unknown. */
+        OrderPreview previewOrder(UsageQuery.PreviewOrder query, @Nullable IntPredicate accountFilter);
+
         /** Returns the idle amount of an escrow resource. The id comes from a client and may be invalid. */
         long getIdleLots(long resource);
 
@@ -54,7 +57,7 @@ public interface GroupView {
     }
 
     /** Each method answers the {@link LedgerRequest} of the same name. */
-    interface LedgerView extends GroupView {
+    interface LedgerView extends GroupView, UsageQuery.UsageView {
         /** Returns the record of a submitted command, unless its key was first used for a different command. */
         Change getOutcome(LedgerRequest.Submit request);
 

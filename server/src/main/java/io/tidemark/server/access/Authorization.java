@@ -18,6 +18,7 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.MemberScoped;
+import io.tidemark.protocol.admin.UsageQuery;
 import io.tidemark.protocol.user.Permission;
 import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.AdminCallDecoder;
@@ -122,6 +123,8 @@ public final class Authorization {
         if (request instanceof GatewayQuery.ListOrders query) {
             return new Rule(READ_ACCOUNTS, query.member());
         } else if (request instanceof GatewayQuery.ListPositions query) {
+            return new Rule(READ_ACCOUNTS, query.member());
+        } else if (request instanceof UsageQuery<?> query) {
             return new Rule(READ_ACCOUNTS, query.member());
         } else if (request instanceof LedgerRequest.ListAccounts query) {
             return new Rule(READ_ACCOUNTS, query.member());

@@ -10,6 +10,7 @@ import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.admin.UsageQuery;
 import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.user.AccountSet;
@@ -104,6 +105,8 @@ public record ScopedRequests(RoleService service, User user) {
             return ((GroupView.GatewayView) view).listOrders(query, user::hasAccount);
         } else if (request instanceof GatewayQuery.ListPositions query) {
             return ((GroupView.GatewayView) view).listPositions(query, user::hasAccount);
+        } else if (request instanceof UsageQuery<?> query) {
+            return query.readWithin(view, user::hasAccount);
         } else if (request instanceof LedgerRequest.ListAccounts query) {
             return ((GroupView.LedgerView) view).listAccounts(query, user::hasAccount);
         } else if (request instanceof LedgerRequest.LocateMember query) {

@@ -46,6 +46,7 @@ public final class ApiRouter {
             Router router, ApiContext context, Endpoint replicaAddress, Function<User, UserInfo> userDescriber) {
         var api = new ApiRouter(router, context, replicaAddress);
         QueryRoutes.addRoutes(api);
+        UsageRoutes.addRoutes(api);
         ArchiveRoutes.addRoutes(api);
         TrailRoutes.addRoutes(api, context.sessions.getTopology());
         ChangeRoutes.addRoutes(api);

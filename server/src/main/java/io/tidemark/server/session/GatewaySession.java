@@ -14,11 +14,14 @@ import io.tidemark.server.session.admission.CommandGate;
 import io.tidemark.server.session.client.Client;
 import io.tidemark.server.session.client.ProtocolViolationException;
 import io.tidemark.server.session.client.Session;
+import io.tidemark.server.warning.ExcessFilter;
+import io.tidemark.server.warning.WarningSubscription;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A client's order requests to a gateway, and the events of its members. */
 final class GatewaySession implements Session {
@@ -34,6 +37,7 @@ final class GatewaySession implements Session {
     private final long firstRequestId;
     private final AcceptLatencyRecorder latencyRecorder;
     private final EventStream.Subscription events;
+    private final @Nullable WarningSubscription warnings;
 
     /** Whether the client cannot check {@code evictionCount} itself, and may have missed the response to its first request. */
     private final boolean mayRepeatEvictedRequest;
@@ -62,14 +66,20 @@ final class GatewaySession implements Session {
                         position,
                         client.identity().getPrimaryPrincipal(),
                         client.identity(),
-                        client.options().schemaVersion() <= EarlierClientSink.MAX_SCHEMA_VERSION
-                                ? new EarlierClientSink(client.output())
-                                : new UserNameSink(client.output(), service::getGateway),
+                        new ExcessFilter(
+                                client.options().schemaVersion() <= EarlierClientSink.MAX_SCHEMA_VERSION
+                                        ? new EarlierClientSink(client.output())
+                                        : new UserNameSink(client.output(), service::getGateway),
+                                client.identity(),
+                                client.options().schemaVersion()),
                         client.output()::requestPoll,
                         latencyRecorder);
         events.setSendIntervalNs(
                 client.options().isDropCopy() && !client.identity().isMember() ? EXCHANGE_SEND_INTERVAL_NS : 0);
         hasSentEvents = events::hasSentEvents;
+        warnings = client.options().receivesWarnings()
+                ? new WarningSubscription(service.getGateway(), client.identity(), client.output())
+                : null;
         long evictionCount = service.getGateway()
                 .getClientEvictionCount(UserIds.getMember(client.identity().getUserId()), resumePosition);
         mayRepeatEvictedRequest = client.options().schemaVersion() < SessionOpenedDecoder.evictionCountSinceVersion()
@@ -106,6 +116,9 @@ final class GatewaySession implements Session {
 
     @Override
     public long poll(long nowNs) {
+        if (warnings != null) {
+            warnings.sendChanges();
+        }
         long deadlineNs = Math.min(intake.poll(nowNs), events.poll(nowNs));
         intake.sendHeldResults(hasSentEvents);
         return deadlineNs;

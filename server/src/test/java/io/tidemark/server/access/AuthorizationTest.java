@@ -30,6 +30,7 @@ class AuthorizationTest {
     private static final Map<String, Set<String>> REQUESTS = TestUsers.parseTable("""
             all | GetExchange, ListSpreads, GetLeaderTime, ListOrders, ListPositions, ListAccounts, LocateMember
             all | ListFills, ListAccountProfits, ListSettledPositions
+            all | ListWarnings, ListUsage, PreviewOrder
             operator read_only member trader risk viewer | GetHeldFunds, ListFunds, GetStatement, ListTransfers
             operator member trader limited_trader risk | CancelAll, ListAwaitedGateways
             operator read_only risk | ListUsers, ListAccountLimits, ListKillSwitches, ListChanges, GetChange, GetLedgerTime

@@ -43,6 +43,8 @@ class RouteAuthorizationTest {
             all | GET /members/{member}/accounts, GET /members/{member}/orders, GET /members/{member}/positions
             all | GET /members/{member}/fills/{day}, GET /members/{member}/account-profits/{day}
             all | GET /members/{member}/settled-positions/{day}, GET /members/{member}/order-history
+            all | GET /members/{member}/warnings, GET /members/{member}/usage, GET /members/{member}/order-preview
+            operator read_only | GET /warnings
             operator read_only member trader risk viewer | GET /members/{member}, GET /members/{member}/statements/{day}
             operator read_only member trader risk viewer | GET /members/{member}/transfers/{day}
             operator member trader limited_trader risk | POST /members/{member}/cancel-all

@@ -1,10 +1,14 @@
 package io.tidemark.cli.desk.api;
 
+import io.tidemark.cli.io.CommandFailedException;
 import io.tidemark.cli.io.Table;
 import io.tidemark.protocol.admin.AdminJson;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -70,6 +74,19 @@ public abstract class ApiCommand implements Callable<Integer> {
             getOutput().println(AdminJson.writeIndented(rows));
         } else {
             table.printRows(rows, getOutput());
+        }
+    }
+
+    /** Prints the rows of the groups that respond, and then fails if some did not. */
+    public final void printPartialRows(ApiClient client, String path, String subject, Table table) throws IOException {
+        Set<String> unreachableGroups = new LinkedHashSet<>();
+        Consumer<JsonNode> pageListener =
+                page -> page.get("unreachable_groups").forEach(group -> unreachableGroups.add(group.asString()));
+        printRows(
+                client.readRows(ApiClient.addParameter(path, "partial", true), Integer.MAX_VALUE, pageListener), table);
+        if (!unreachableGroups.isEmpty()) {
+            throw new CommandFailedException("the list is incomplete: it lacks the " + subject + " of "
+                    + String.join(", ", unreachableGroups) + ", which did not respond");
         }
     }
 }

@@ -15,6 +15,7 @@ public record LogonOptions(
         boolean isDropCopy,
         boolean cancelsOnDisconnect,
         boolean usesWindow,
+        boolean receivesWarnings,
         int schemaVersion) {
     private static final MessageShape OPEN_SESSION = new MessageShape(
             new OpenSessionDecoder(),
@@ -31,6 +32,7 @@ public record LogonOptions(
                 checkRange("dropCopy", message.dropCopyRaw(), 0, 1) == 1,
                 checkRange("cancelOnDisconnect", message.cancelOnDisconnectRaw(), 0, 1) == 1,
                 message.usesWindowRaw() == Flag.TRUE.value(),
+                message.warningsRaw() == Flag.TRUE.value(),
                 message.actingVersion());
     }
 }

@@ -22,6 +22,7 @@ import io.tidemark.simulation.check.ChangeCheck;
 import io.tidemark.simulation.check.DurabilityCheck;
 import io.tidemark.simulation.check.LiveOrderCheck;
 import io.tidemark.simulation.check.RecoveryCheck;
+import io.tidemark.simulation.check.WarningCheck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,7 @@ final class RandomCluster {
         exchange.waitUntilQuiescent();
         cancelCheck.verifyCancels(calls);
         correctionWorkload.verifyFills();
+        addCount("warnings after the faults", new WarningCheck(exchange).verifyWarnings());
         limitWorkload.removeLimits();
         new RecoveryCheck(exchange, calls).verifyRecovery();
         addCount("confirmed cancel-alls", cancelCheck.getConfirmationCount());

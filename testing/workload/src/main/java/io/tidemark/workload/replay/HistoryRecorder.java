@@ -103,7 +103,11 @@ final class HistoryRecorder implements Closeable {
         fields[TYPE] = event.eventTypeRaw();
         fields[SEQUENCE] = event.sequence();
         fields[EFFECT] = event.effectRaw();
-        fields[AMOUNT] = event.amount();
+        // A history has no column for the figures of a rejection, which can be lots.
+        fields[AMOUNT] = event.eventTypeRaw() == EventType.REJECTED.value()
+                        || event.eventTypeRaw() == EventType.REPLACE_REJECTED.value()
+                ? 0
+                : event.amount();
         fields[ACCOUNT] = event.account();
         fields[ORDER_ID] = event.orderId();
         fields[TRADE_ID] = event.tradeId();

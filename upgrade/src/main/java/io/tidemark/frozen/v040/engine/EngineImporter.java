@@ -53,6 +53,7 @@ public final class EngineImporter {
         output.writeInt(0);
         output.writeInt(/* corrections */ 0);
         output.writeInt(/* deskOrders */ 0);
+        output.writeBoolean(/* hasWorkingLotsReports */ false);
     }
 
     /** The demand lies between the last claim id and the waits, which are unchanged. */

@@ -42,6 +42,7 @@ public final class GatewayImporter {
         CancelOnDisconnectSection.writeSnapshot(
                 getField(gateway, "cancelOnDisconnect", CancelOnDisconnect.class), output);
         FixSection.writeSnapshot(getField(gateway, "fixAcceptor", FixAcceptor.class), output);
+        output.writeInt(/* sessionsWithWarnings */ 0);
         getField(gateway, "cancelScan", CancelScan.class).writeSnapshot(output);
         getField(gateway, "massCancelConfirmations", MassCancelConfirmations.class)
                 .writeSnapshot(output);
@@ -55,5 +56,7 @@ public final class GatewayImporter {
         output.writeInt(0);
         output.writeInt(0);
         output.writeInt(/* restartableAccountCount */ 0);
+        // GatewayWarnings: no review, no report, no denial and no warning.
+        output.write(new byte[3 * Long.BYTES + 4 * Integer.BYTES]);
     }
 }

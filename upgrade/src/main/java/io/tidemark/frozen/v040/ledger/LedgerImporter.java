@@ -47,5 +47,7 @@ public final class LedgerImporter {
         output.writeLong(0);
         output.writeInt(0);
         LeaseSections.writeLateMembers(output);
+        // ShardWarnings: no pass, no reported use and no warning. Its first entry reviews all limits.
+        output.write(new byte[4 * Long.BYTES + 5 * Integer.BYTES]);
     }
 }

@@ -1,0 +1,2 @@
+/** What gateways and engines have reported about the use of funds and position limits. */
+package io.tidemark.ledger.usage;
