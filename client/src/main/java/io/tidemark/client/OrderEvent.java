@@ -2,8 +2,6 @@ package io.tidemark.client;
 
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.WireEnums;
-import io.tidemark.protocol.Money;
-import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.user.UserNames;
 import io.tidemark.protocol.warning.LimitExcess;
 import io.tidemark.protocol.wire.AccountEventDecoder;
@@ -63,14 +61,16 @@ public record OrderEvent(
     public Optional<LimitExcess> findExcess() {
         return LimitExcess.hasFigures(type, reason)
                 ? Optional.of(LimitExcess.create(
-                        reason, tradeId, amount.movePointRight(Money.SCALE).longValueExact()))
+                        reason, tradeId, amount.unscaledValue().longValueExact()))
                 : Optional.empty();
     }
 
     static OrderEvent decode(AccountEventDecoder event, Directory directory, UserNames userNames) {
         Directory.Account account = Objects.requireNonNull(directory.findAccount(event.account()));
+        EventType type = WireEnums.EVENT_TYPES.decodeValue(event.eventTypeRaw());
+        Reason reason = WireEnums.REASONS.decodeValue(event.reasonRaw());
         return new OrderEvent(
-                WireEnums.EVENT_TYPES.decodeValue(event.eventTypeRaw()),
+                type,
                 account.name(),
                 event.sequence(),
                 event.orderId(),
@@ -81,9 +81,9 @@ public record OrderEvent(
                 WireEnums.EFFECTS.decodeValue(event.effectRaw()),
                 event.quantity(),
                 WireDecimals.decodePrice(event.price()),
-                FixedPoint.convertCents(event.amount()),
+                BigDecimal.valueOf(event.amount(), LimitExcess.getAmountScale(type, reason)),
                 event.tradeId(),
-                WireEnums.REASONS.decodeValue(event.reasonRaw()),
+                reason,
                 event.timeUs() == AccountEventDecoder.timeUsNullValue()
                         ? null
                         : Instant.EPOCH.plus(event.timeUs(), ChronoUnit.MICROS),

@@ -168,7 +168,10 @@ final class ControlMessages {
                 CorrectionNoticeDecoder notice = wrapDecoder(new CorrectionNoticeDecoder(), buffer, offset);
                 core.counters.correctionDelayUs = core.clock.getWallTimeUs() - notice.markWallTimeUs();
             }
-            default -> operatorChanges.onMessage(sourceGroup, buffer, offset);
+            default -> {
+                operatorChanges.onMessage(sourceGroup, buffer, offset);
+                core.warnings.requestReview();
+            }
         }
     }
 

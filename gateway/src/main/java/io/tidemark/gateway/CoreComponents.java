@@ -22,6 +22,7 @@ import io.tidemark.gateway.state.GatewayCounters;
 import io.tidemark.gateway.state.LogClock;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.Positions;
+import io.tidemark.gateway.warning.AccountUses;
 import io.tidemark.gateway.warning.GatewayWarnings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
@@ -97,6 +98,15 @@ final class CoreComponents {
         margins = new SampledMargins(clock, contracts, markProbes, exchange.referenceData());
         proofs = new FundingProofs(leases, margins, positions);
         credit = new CreditCheck(holder, contracts, accounts.getLimitSlices(), leases, markProbes, proofs, counters);
-        warnings = new GatewayWarnings(index, layout, settings, clock, accounts, counters, outbox, writer);
+        warnings = new GatewayWarnings(
+                index,
+                layout,
+                settings,
+                clock,
+                accounts,
+                new AccountUses(contracts, positions, usage),
+                counters,
+                outbox,
+                writer);
     }
 }

@@ -108,6 +108,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 new MissPredictor(core.accounts, core.contracts, core.positions, core.credit, core.leases, core.holder);
         forwarder =
                 new RequestForwarder(index, core.deduplicator, core.contracts, core.orders, core.holder, missPredictor);
+        var usageReader = new AccountUsageReader(core.settings, core.accounts, core.warnings.uses, core.warnings.board);
         reader = new GatewayReader(
                 core.settings,
                 core.accounts,
@@ -118,9 +119,9 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 core.credit,
                 path.parkedRequests,
                 core.counters,
-                new AccountUsageReader(
-                        core.settings, core.accounts, core.contracts, core.positions, core.orders, core.warnings.board),
-                new OrderPreviews(core.accounts, core.contracts, core.positions, core.margins));
+                usageReader,
+                new OrderPreviews(
+                        core.accounts, core.contracts, core.positions, core.margins, path.limits, usageReader));
         snapshot = new GatewaySnapshot(core, closes, path, cancels);
     }
 
@@ -289,6 +290,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case PriceSetDecoder.TEMPLATE_ID -> {
                 core.contracts.onPriceSet(buffer, offset);
                 closes.reviews.onMarksChanged();
+                core.warnings.requestReview();
             }
 
             case AllocationDecoder.TEMPLATE_ID -> {

@@ -34,6 +34,7 @@ final class PathComponents {
     final OrderLifecycle lifecycle;
     final ParkedRequests parkedRequests;
     final LoadShedder shedder;
+    final AccountLimitCheck limits;
     final RetractedOrders retractedOrders;
     final EarlyRemovals earlyRemovals;
     final PositionExpiries expiredPositions;
@@ -62,7 +63,7 @@ final class PathComponents {
         var funding = new OrderFunding(core.contracts, core.proofs, core.credit, closes.reserves, unfundedCloses);
         var deskOrders = new DeskOrderCheck(
                 core.contracts, core.positions, core.orders, core.credit, funding, core.engines, lifecycle);
-        var limits = new AccountLimitCheck(core.contracts, core.usage, core.closeRises, closes.reserves);
+        limits = new AccountLimitCheck(core.contracts, core.usage, core.closeRises, closes.reserves);
         var newOrders = new NewOrderCheck(
                 validator, core.contracts, core.engines, core.credit, limits, funding, lifecycle, deskOrders);
         var replaces = new ReplaceCheck(

@@ -70,7 +70,8 @@ public final class AccountLimitCheck {
                 || usage.computeGrossMargin(account) + account.frozen + cents <= maxUse;
     }
 
-    private Reason checkTerms(Request request, LimitTable limits, int product, Requirement requirement) {
+    /** Checks what does not depend on the account's use. It changes only {@code request}. */
+    public Reason checkTerms(Request request, LimitTable limits, int product, Requirement requirement) {
         Reason violation = limits.checkOpening(product);
         if (violation == Reason.NONE) {
             violation = request.breach.checkLimit(

@@ -105,14 +105,7 @@ public final class EventWriter {
                 .timeInForce(request.isImmediateOrCancel ? TimeInForce.IOC : TimeInForce.DAY);
         putValues(request.quantity, request.price, 0, request.freezePrice);
         event.tradeId(reason == Reason.DUPLICATE_ORDER_ID ? account.getHighestOrderId() : 0);
-        putExcess(
-                account,
-                reason,
-                request.contract,
-                request.isBuy,
-                request.price,
-                request.quantity,
-                request.claim.deniedCents);
+        putExcess(account, reason, request.contract, request.isBuy, request.price, request.quantity, request);
         emitEvent(account, EventType.REJECTED, request.requestId, request.userNumber, reason);
     }
 
@@ -127,7 +120,7 @@ public final class EventWriter {
                 undecidedOrder.isBuy,
                 undecidedOrder.getLimitPrice(),
                 undecidedOrder.quantity,
-                /* deniedCents= */ 0);
+                /* request= */ null);
         emitEvent(account, EventType.REJECTED, undecidedOrder.requestId, undecidedOrder.userNumber, reason);
     }
 
@@ -142,7 +135,7 @@ public final class EventWriter {
                     order.isBuy,
                     request.price,
                     request.quantity - order.quantity,
-                    request.claim.deniedCents);
+                    request);
         }
         emitEvent(account, EventType.REPLACE_REJECTED, request.requestId, request.userNumber, reason);
     }
@@ -171,7 +164,7 @@ public final class EventWriter {
                 order.isBuy,
                 pending.price,
                 pending.quantity - order.quantity,
-                /* deniedCents= */ 0);
+                /* request= */ null);
         emitEvent(
                 account,
                 isCancel ? EventType.CANCEL_REJECTED : EventType.REPLACE_REJECTED,
@@ -202,7 +195,7 @@ public final class EventWriter {
         }
     }
 
-    /** Adds the figures of a rejection for the member's funds or a position limit. With {@code deniedCents} 0, the need follows from {@code addedLots}. */
+    /** Adds the figures of a rejection for funds or a limit. Without those of {@code request}, the need follows from {@code addedLots}. */
     private void putExcess(
             AccountState account,
             Reason reason,
@@ -210,15 +203,21 @@ public final class EventWriter {
             boolean isBuy,
             long price,
             long addedLots,
-            long deniedCents) {
-        if (!LimitExcess.isShared(reason)) {
+            @Nullable Request request) {
+        if (!LimitExcess.hasFigures(EventType.REJECTED, reason)) {
+            return;
+        } else if (!LimitExcess.isShared(reason) && request != null) {
+            event.tradeId(request.breach.used).amount(request.breach.needed);
             return;
         }
-        event.tradeId(deniedUses.findUse(reason, account, contracts.getProduct(contract), isBuy));
+        event.tradeId(
+                LimitExcess.isShared(reason)
+                        ? deniedUses.findUse(reason, account, contracts.getProduct(contract), isBuy)
+                        : LimitExcess.UNKNOWN_USE);
         if (LimitExcess.isInLots(reason)) {
             event.amount(Math.max(0, addedLots) * contracts.getWeight(contract));
-        } else if (deniedCents > 0) {
-            event.amount(deniedCents);
+        } else if (request != null && request.claim.deniedCents > 0) {
+            event.amount(request.claim.deniedCents);
         } else {
             event.amount(MarginMath.multiplySaturated(
                     Math.max(0, addedLots), contracts.computeOpeningFreeze(contract, isBuy, price)));

@@ -1,6 +1,8 @@
 package io.tidemark.gateway.query;
 
+import io.tidemark.gateway.check.AccountLimitCheck;
 import io.tidemark.gateway.credit.SampledMargins;
+import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
@@ -24,7 +26,13 @@ import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Computes what a new order would need, from the same terms as its check. It changes no state. */
-public record OrderPreviews(AccountStates accounts, Contracts contracts, Positions positions, SampledMargins margins) {
+public record OrderPreviews(
+        AccountStates accounts,
+        Contracts contracts,
+        Positions positions,
+        SampledMargins margins,
+        AccountLimitCheck limits,
+        AccountUsageReader usage) {
     OrderPreview previewOrder(UsageQuery.PreviewOrder query, IntPredicate accountFilter) {
         ReferenceData data = contracts.getTerms();
         AccountState account = accounts.findAccount(
@@ -48,18 +56,22 @@ public record OrderPreviews(AccountStates accounts, Contracts contracts, Positio
         if (reason != Reason.NONE || !(request.isOpening || isCovered)) {
             return createPreview(request, reason == Reason.NONE ? Reason.INSUFFICIENT_POSITION : reason, 0, 0, 0);
         }
+        int product = contracts.getProduct(request.contract);
         if (request.quantity > contracts.getMaxOrderQuantity(request.contract)) {
             reason = Reason.MAX_ORDER_SIZE;
         } else if (account.isBlocked) {
             reason = account.getBlockReason();
+        } else if (request.isOpening && account.limits != null) {
+            reason = limits.checkTerms(request, account.limits, product, new Requirement().startNewOrder(request));
         }
         long lotFreeze = computeLotFreeze(request);
         return createPreview(
-                request,
-                reason,
-                MarginMath.capCents(MarginMath.multiplySaturated(request.quantity, Math.max(0, lotFreeze))),
-                computeAddedReserve(account, request, lotFreeze),
-                computeRequirementChange(account, request));
+                        request,
+                        reason,
+                        MarginMath.capCents(MarginMath.multiplySaturated(request.quantity, Math.max(0, lotFreeze))),
+                        computeAddedReserve(account, request, lotFreeze),
+                        computeRequirementChange(account, request))
+                .addLimits(query.side(), usage.listUses(account, product));
     }
 
     private OrderPreview createPreview(

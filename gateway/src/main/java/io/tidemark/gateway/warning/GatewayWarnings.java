@@ -25,11 +25,13 @@ public final class GatewayWarnings {
     public final WarningBoard board;
     public final WarningAudience audience;
     public final DeniedUses deniedUses;
+    public final AccountUses uses;
 
     private final ExchangeSettings settings;
     private final LogClock clock;
     private final GatewayCounters counters;
     private final FrozenReports frozenReports;
+    private final AccountWarnings accountWarnings;
     private Consumer<Warning> listener = warning -> {};
 
     private long nextReviewNs;
@@ -41,6 +43,7 @@ public final class GatewayWarnings {
             ExchangeSettings settings,
             LogClock clock,
             AccountStates accounts,
+            AccountUses uses,
             GatewayCounters counters,
             MessageSink sink,
             MessageWriter writer) {
@@ -51,11 +54,18 @@ public final class GatewayWarnings {
         audience = new WarningAudience(gateway, settings::getReferenceData);
         deniedUses = new DeniedUses(clock);
         frozenReports = new FrozenReports(layout, accounts, sink, writer);
+        this.uses = uses;
+        accountWarnings = new AccountWarnings(settings, clock, accounts, uses, board);
     }
 
     /** {@code changeListener} is part of the replicated state, and receives each change of a level. */
     public void setListener(Consumer<Warning> changeListener) {
         listener = changeListener;
+    }
+
+    /** Follows new marks or settings, which change uses and limits without an event. */
+    public void requestReview() {
+        reviewedEventCount = -1;
     }
 
     public void endEntry(int epoch) {
@@ -64,12 +74,16 @@ public final class GatewayWarnings {
             reviewedEventCount = counters.eventCount;
             frozenReports.sendReports(epoch, settings.getReferenceData().getMemberCount());
             deniedUses.removeOutdatedUses();
+            accountWarnings.startPass();
         }
+        accountWarnings.endEntry();
     }
 
     /** Without events, the probes of the engines cause an entry every 0.5 s. */
     public long getNextDeadlineNs() {
-        return counters.eventCount == reviewedEventCount ? StateMachine.NO_DEADLINE : nextReviewNs;
+        return Math.min(
+                accountWarnings.getNextDeadlineNs(),
+                counters.eventCount == reviewedEventCount ? StateMachine.NO_DEADLINE : nextReviewNs);
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -77,6 +91,7 @@ public final class GatewayWarnings {
         frozenReports.writeSnapshot(output);
         deniedUses.writeSnapshot(output);
         board.writeSnapshot(output);
+        accountWarnings.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -85,5 +100,6 @@ public final class GatewayWarnings {
         frozenReports.readSnapshot(input);
         deniedUses.readSnapshot(input);
         board.readSnapshot(input);
+        accountWarnings.readSnapshot(input);
     }
 }

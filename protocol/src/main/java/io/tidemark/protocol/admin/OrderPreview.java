@@ -72,15 +72,22 @@ public record OrderPreview(
     private boolean exceedsLimit(LimitUse use) {
         BigDecimal needed =
                 use.product() == null ? decimalFreeze().add(decimalCloseReserve()) : BigDecimal.valueOf(weightedLots);
-        // A close that lacks funds can still pass, with price protection or in steps.
-        return effect == Effect.OPEN && !use.hasRoomFor(needed);
+        // A close that lacks the member's funds can still pass, with price protection or in steps.
+        return (effect == Effect.OPEN || (use.kind() == LimitKind.CREDIT && requirementChange > 0))
+                && !use.hasRoomFor(needed);
     }
 
     private static Reason getReason(LimitUse use) {
         return switch (use.kind()) {
             case MARGIN_CALL -> Reason.MARGIN_CALL;
             case FUNDS -> Reason.INSUFFICIENT_FUNDS;
-            default -> use.scope() == Scope.GROUP ? Reason.GROUP_POSITION_LIMIT : Reason.MEMBER_POSITION_LIMIT;
+            case CREDIT -> Reason.ACCOUNT_CREDIT_LIMIT;
+            default ->
+                switch (use.scope()) {
+                    case MEMBER -> Reason.MEMBER_POSITION_LIMIT;
+                    case GROUP -> Reason.GROUP_POSITION_LIMIT;
+                    case ACCOUNT -> Reason.ACCOUNT_POSITION_LIMIT;
+                };
         };
     }
 }

@@ -37,11 +37,22 @@ public record LimitExcess(@Nullable BigDecimal used, BigDecimal needed) {
                 tradeId < 0 ? null : BigDecimal.valueOf(tradeId, scale), BigDecimal.valueOf(amount, scale));
     }
 
+    /** Returns the number of decimals of an event's {@code amount}. */
+    public static int getAmountScale(EventType type, Reason reason) {
+        return hasFigures(type, reason) && isInLots(reason) ? 0 : Money.SCALE;
+    }
+
     public static boolean isInLots(Reason reason) {
-        return reason == Reason.MEMBER_POSITION_LIMIT || reason == Reason.GROUP_POSITION_LIMIT;
+        return reason == Reason.MEMBER_POSITION_LIMIT
+                || reason == Reason.GROUP_POSITION_LIMIT
+                || reason == Reason.ACCOUNT_POSITION_LIMIT
+                || reason == Reason.ACCOUNT_ORDER_SIZE;
     }
 
     private static boolean isInCents(Reason reason) {
-        return reason == Reason.INSUFFICIENT_FUNDS || reason == Reason.MARGIN_CALL;
+        return reason == Reason.INSUFFICIENT_FUNDS
+                || reason == Reason.MARGIN_CALL
+                || reason == Reason.ACCOUNT_CREDIT_LIMIT
+                || reason == Reason.MAX_ORDER_VALUE;
     }
 }

@@ -107,10 +107,10 @@ public final class WarningBoard {
         return Collections.unmodifiableNavigableSet(activeKeys);
     }
 
-    /** Returns a copy of the keys of one owner whose level is not 0. */
-    public List<LimitKey> listActiveKeys(Scope scope, int owner) {
+    /** Returns a copy of the keys whose level is not 0, of the owners from {@code firstOwner} up to {@code endOwner}. */
+    public List<LimitKey> listActiveKeys(Scope scope, int firstOwner, int endOwner) {
         return List.copyOf(
-                activeKeys.subSet(LimitKey.createFirst(scope, owner), LimitKey.createFirst(scope, owner + 1)));
+                activeKeys.subSet(LimitKey.createFirst(scope, firstOwner), LimitKey.createFirst(scope, endOwner)));
     }
 
     /** Returns the current warnings in key order. */

@@ -116,6 +116,7 @@ final class GatewaySession implements Session {
 
     @Override
     public long poll(long nowNs) {
+        // The heartbeat causes a poll every 100 ms, so a change needs no request for one.
         if (warnings != null) {
             warnings.sendChanges();
         }

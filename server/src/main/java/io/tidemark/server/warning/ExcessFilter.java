@@ -41,7 +41,8 @@ public final class ExcessFilter implements FrameSink {
                 start < length;
                 start += Messages.getFixedLength(buffer, offset + start)) {
             Messages.wrapDecoder(event, buffer, offset + start);
-            if (LimitExcess.hasFigures(event.eventType(), event.reason())
+            if (Messages.getTemplateId(buffer, offset + start) == AccountEventDecoder.TEMPLATE_ID
+                    && LimitExcess.hasFigures(event.eventType(), event.reason())
                     && (isEarlierClient || LimitExcess.isShared(event.reason()))) {
                 if (copy == null) {
                     copy = new UnsafeBuffer(new byte[length]);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.audit.promise.AuditedEvent;
+import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.OrderPreview;
 import io.tidemark.protocol.admin.Page;
@@ -67,6 +68,28 @@ class WarningTest extends ScriptedTest {
         assertSucceeds(createBuy(COUNTERPARTY, 9, "100"));
         assertSucceeds(createCommand(new Command.SetPositionLimit(Scope.MEMBER, null, "P", 10)));
         assertLevelAfterASecond(LimitKey.createForLots(Scope.MEMBER, 1, 0, /* isLong= */ true), 90);
+    }
+
+    @Test
+    void accountLimitsWarnAfterAnOrderAMarkAndTheirRemoval() {
+        assertSucceeds(
+                changeLimits(AccountLimit.Values.NONE
+                        .withLimit(AccountLimit.Kind.CREDIT, 500_00)
+                        .withLimit(AccountLimit.Kind.MAX_LONG, 4)),
+                createSell(COUNTERPARTY, 3, "100"));
+        assertResponse(createBuy(0, 3, "100"), Reason.NONE);
+        assertAccountWarningsAfterASecond("account A0 long_position P 70");
+        assertRejectionFigures(createBuy(0, 2, "100"), Reason.ACCOUNT_POSITION_LIMIT, 3, 2);
+        assertThat(previewOrder("A0", createBuy(0, 2, "100")).reason()).isEqualTo(Reason.ACCOUNT_POSITION_LIMIT);
+
+        assertResponse(createMark("150"), Reason.NONE);
+        assertAccountWarningsAfterASecond("account A0 credit 90", "account A0 long_position P 70");
+        assertRejectionFigures(createBuy(0, 1, "150"), Reason.ACCOUNT_CREDIT_LIMIT, 450_00, 150_00);
+        assertThat(previewOrder("A0", createBuy(0, 1, "150")).reason()).isEqualTo(Reason.ACCOUNT_CREDIT_LIMIT);
+
+        runForMs(5_000);
+        assertSucceeds(changeLimits(null, AccountLimit.Kind.CREDIT, AccountLimit.Kind.MAX_LONG));
+        assertAccountWarningsAfterASecond();
     }
 
     @Test
@@ -144,6 +167,20 @@ class WarningTest extends ScriptedTest {
                         order.quantity(),
                         order.price())
                 .readResult(exchange.getGateway(0).getView());
+    }
+
+    private SimulatedRequest changeLimits(AccountLimit.@Nullable Values values, AccountLimit.Kind... removedKinds) {
+        return createCommand(new Command.SetAccountLimits(
+                null, List.of(new AccountLimit.Update("A0", null, values, List.of(removedKinds)))));
+    }
+
+    private void assertAccountWarningsAfterASecond(String... expected) {
+        runForMs(1_000);
+        assertThat(new UsageQuery.ListWarnings("M0", /* history= */ false, Page.Cursor.START)
+                        .readResult(exchange.getGateway(0).getView())
+                        .rows())
+                .map(row -> row.formatName() + " " + row.level())
+                .containsExactly(expected);
     }
 
     private void oscillateUse(long quantity, int durationSeconds) {

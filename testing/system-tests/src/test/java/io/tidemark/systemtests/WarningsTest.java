@@ -17,10 +17,9 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,7 +38,7 @@ class WarningsTest {
             .build());
 
     private static final class Recorder implements EventListener {
-        final BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
+        final List<String> warnings = new CopyOnWriteArrayList<>();
 
         @Override
         public void onEvent(OrderEvent event) {}
@@ -49,9 +48,8 @@ class WarningsTest {
             warnings.add(warning.formatName() + " " + warning.level());
         }
 
-        void expectWarning(String expected) throws InterruptedException {
-            assertThat(warnings.poll(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS))
-                    .isEqualTo(expected);
+        void expectWarning(String expected) throws Exception {
+            TestCluster.waitUntil("the warning " + expected + " has arrived", () -> warnings.contains(expected));
         }
     }
 
@@ -78,6 +76,14 @@ class WarningsTest {
                 acmeRecorder.expectWarning("member ACME funds 70");
                 checkRejections(cluster, acme, alice);
                 checkQueries(cluster, aliceToken);
+                cluster.runCommand("desk", "account-limit", "A2", "--max-long=10")
+                        .assertSuccess();
+                acmeRecorder.expectWarning("account A2 long_position X 70");
+                cluster.runCommand("desk", "account-limit", "A1", "--credit=100")
+                        .assertSuccess();
+                placeOrder(alice, "A1", Side.BUY, 1);
+                aliceRecorder.expectWarning("account A1 credit 90");
+                acmeRecorder.expectWarning("account A1 credit 90");
 
                 cluster.runCommand("desk", "mark", "X1", "90").assertSuccess();
                 acmeRecorder.expectWarning("member ACME margin_call 100");
@@ -85,7 +91,8 @@ class WarningsTest {
                 checkConsole(cluster);
                 checkFailover(cluster, acmeRecorder);
             }
-            assertThat(aliceRecorder.warnings).isEmpty();
+            assertThat(aliceRecorder.warnings).allMatch(warning -> warning.startsWith("account A1 "));
+            assertThat(acmeRecorder.warnings).doesNotHaveDuplicates();
             assertThat(otherRecorder.warnings).isEmpty();
         }
     }
@@ -151,14 +158,14 @@ class WarningsTest {
         cluster.killNode(cluster.awaitLeader("gateway-0"));
         var lateRecorder = new Recorder();
         try (var late = MemberClient.connect(cluster.createMemberConfig("ACME"), lateRecorder)) {
-            TestCluster.waitUntil("the current warnings have arrived", () -> lateRecorder.warnings.size() == 2);
-            assertThat(lateRecorder.warnings)
-                    .containsExactlyInAnyOrder("member ACME margin_call 100", "member ACME funds 90");
+            lateRecorder.expectWarning("member ACME margin_call 100");
+            lateRecorder.expectWarning("account A2 long_position X 70");
             cluster.runCommand("desk", "deposit", "ACME", "330").assertSuccess();
             recorder.expectWarning("member ACME margin_call 0");
             assertThat(late.getQueries().listWarnings("ACME"))
                     .extracting(LimitUse::kind)
-                    .containsExactly(LimitKind.FUNDS);
+                    .contains(LimitKind.FUNDS)
+                    .doesNotContain(LimitKind.MARGIN_CALL);
         }
     }
 

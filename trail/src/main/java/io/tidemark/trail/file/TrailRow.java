@@ -5,6 +5,7 @@ import io.tidemark.client.core.WireEnums;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.warning.LimitExcess;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
@@ -92,14 +93,15 @@ public record TrailRow(
             // A reader that infers the type from the first rows must not take the column for integers.
             writer.addDecimal(event.price(), Prices.SCALE, /* minDecimalCount= */ 1);
         }
-        writer.addMoney(event.amount());
+        Reason reason = WireEnums.REASONS.decodeValue(event.reasonRaw());
+        int scale = LimitExcess.getAmountScale(type, reason);
+        writer.addDecimal(event.amount(), scale, /* minDecimalCount= */ scale);
         if (type == EventType.FILLED) {
             writer.addLong(event.tradeId());
         } else {
             writer.addEmpty(1);
         }
-        writer.addText(REASON_CODES.getOrDefault(WireEnums.REASONS.decodeValue(event.reasonRaw()), ""))
-                .endRow();
+        writer.addText(REASON_CODES.getOrDefault(reason, "")).endRow();
     }
 
     /** No field is quoted, since {@link CsvWriter} refuses text that would need it. */

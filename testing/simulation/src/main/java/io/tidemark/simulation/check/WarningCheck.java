@@ -4,6 +4,7 @@ import io.tidemark.audit.promise.PositionResources;
 import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.gateway.query.LiveOrder;
+import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LimitUse;
 import io.tidemark.protocol.admin.Page;
@@ -21,10 +22,12 @@ import io.tidemark.reference.warning.WarningBoard;
 import io.tidemark.reference.warning.WarningLevels;
 import io.tidemark.simulation.SimulatedExchange;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** Compares the shards' uses and every gateway's warnings with a computation from the gateways' orders and positions. */
 public final class WarningCheck {
@@ -52,7 +55,39 @@ public final class WarningCheck {
                     .forEach(key -> verifyLevel(key, board.getLevel(key), uses.getOrDefault(key, new Use(0, 0))));
         }
         verifyReportedUses(uses);
-        return exchange.getGateway(0).getWarnings().board.viewActiveKeys().size();
+        verifyAccountLevels();
+        return IntStream.range(0, exchange.getLayout().gatewayCount())
+                .boxed()
+                .flatMap(gateway -> exchange.getGateway(gateway).getWarnings().board.viewActiveKeys().stream())
+                .distinct()
+                .count();
+    }
+
+    /** The query computes each use exactly, whereas the review starts from bounds. */
+    private void verifyAccountLevels() {
+        for (Member member : exchange.getReferenceData().getMembers()) {
+            for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
+                GroupView view = exchange.getGateway(gateway).getView();
+                List<LimitUse> rows = new UsageQuery.ListUsage(member.name(), null, null, Page.Cursor.START)
+                        .readResult(view)
+                        .rows();
+                for (LimitUse row : rows) {
+                    long limit = row.limit() == null
+                            ? LimitUse.NO_LIMIT
+                            : row.limit().unscaledValue().longValueExact();
+                    verifyLevel(
+                            row, row.level(), new Use(row.used().unscaledValue().longValueExact(), limit));
+                }
+                List<LimitUse> warnings = new UsageQuery.ListWarnings(
+                                member.name(), /* history= */ false, Page.Cursor.START)
+                        .readResult(view)
+                        .rows();
+                Invariant.check(
+                        warnings.size()
+                                == rows.stream().filter(row -> row.level() > 0).count(),
+                        "only limits in use have warnings, unlike " + warnings);
+            }
+        }
     }
 
     private Map<LimitKey, Use> computeUses() {
@@ -112,12 +147,13 @@ public final class WarningCheck {
         }
     }
 
-    private static void verifyLevel(LimitKey key, int level, Use use) {
-        boolean isValid = key.kind() == LimitKind.MARGIN_CALL
+    private static void verifyLevel(Object subject, int level, Use use) {
+        boolean isMarginCall = subject instanceof LimitKey key && key.kind() == LimitKind.MARGIN_CALL;
+        boolean isValid = isMarginCall
                 ? (level > 0) == (use.used() > use.limit())
                 : level >= WarningLevels.computeReachedLevel(use.used(), use.limit())
                         && level <= WarningLevels.computeRetainedLevel(use.used(), use.limit());
-        Invariant.check(isValid, "the level " + level + " of " + key + " follows from " + use);
+        Invariant.check(isValid, "the level " + level + " of " + subject + " follows from " + use);
     }
 
     private void verifyReportedUses(Map<LimitKey, Use> uses) {

@@ -56,7 +56,7 @@ public final class GatewayImporter {
         output.writeInt(0);
         output.writeInt(0);
         output.writeInt(/* restartableAccountCount */ 0);
-        // GatewayWarnings: no review, no report, no denial and no warning.
-        output.write(new byte[3 * Long.BYTES + 4 * Integer.BYTES]);
+        // GatewayWarnings: no review, no report, no denial, no warning and no pass.
+        output.write(new byte[4 * Long.BYTES + 5 * Integer.BYTES + 1]);
     }
 }
