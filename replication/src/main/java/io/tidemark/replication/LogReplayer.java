@@ -47,6 +47,11 @@ public final class LogReplayer<S extends StateMachine> {
         return state.isAwaitingUpgrade() ? state.copyPredecessor() : state.getStateMachine();
     }
 
+    /** Returns the index of the snapshot from which the replay has started. */
+    public long getSnapshotIndex() {
+        return reader.getSnapshotIndex();
+    }
+
     /** Makes the entries available that a running replica has committed in the meantime. */
     public void rescanLog() throws IOException {
         reader.rescanLog();

@@ -230,8 +230,8 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
     }
 
     /** See {@link ReplicatedLog#requestHistoryRepair}. */
-    public BooleanSupplier requestHistoryRepair() {
-        return log.requestHistoryRepair();
+    public BooleanSupplier requestHistoryRepair(long snapshotIndex) {
+        return log.requestHistoryRepair(snapshotIndex);
     }
 
     /** Returns whether this replica leads, and has measured that a hop to its followers outlasts a sync. */

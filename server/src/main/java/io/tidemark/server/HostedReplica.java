@@ -168,11 +168,7 @@ final class HostedReplica implements LeaderBalancer.Group, Poller {
         }
         return RoleService.open(
                 settings.createServiceContext(
-                        process.exchange(),
-                        process.opening(),
-                        process.previousReleases(),
-                        environment,
-                        process.memory().getMaxRetentionBytes()),
+                        process.exchange(), process.opening(), process.previousReleases(), environment),
                 Worker.create("event-archive", agent),
                 process.replayerCache(),
                 openDisk(config.getArchiveDirectory()));

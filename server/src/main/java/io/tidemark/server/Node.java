@@ -174,14 +174,7 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private void logLoweredLimits(MemoryBudget memory, List<ReplicaDefinition> replicas) {
-        long maxRetentionKib = memory.getMaxRetentionBytes() >> 10;
-        if (maxRetentionKib < topology.tuning().getLong(Setting.LOG_RETENTION_KIB)) {
-            LOG.warn(
-                    "{} lowers log_retention_kib to {}, because its heap has no room for a larger index",
-                    config.name(),
-                    maxRetentionKib);
-        }
+    private void warnIfNoReplayerFits(MemoryBudget memory, List<ReplicaDefinition> replicas) {
         if (memory.getReplayerCount() == 0
                 && replicas.stream()
                         .anyMatch(replica -> topology.layout().getRole(replica.getGroup()) == Role.GATEWAY)) {
@@ -202,7 +195,7 @@ public final class Node implements AutoCloseable {
                 exchange,
                 MemoryBudget.readOldGenerationLimit(),
                 MemoryBudget.readYoungGenerationLimit());
-        logLoweredLimits(memory, replicas);
+        warnIfNoReplayerFits(memory, replicas);
         InputBudget inputBudget = memory.createInputBudget();
         NodeCredentials credentials = NodeCredentials.read(topology.nodeCredentialsFile());
         var addresses = new CurrentAddresses(topology);

@@ -53,13 +53,11 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
         return new OpeningAllocation(exchange, layout, topology.tuning().createAllocationPolicy());
     }
 
-    /** The log retains at most {@code maxRetentionBytes}, whatever the setting. */
     public ServiceContext createServiceContext(
             Exchange exchange,
             OpeningAllocation opening,
             PreviousReleases previousReleases,
-            NodeEnvironment environment,
-            long maxRetentionBytes) {
+            NodeEnvironment environment) {
         return new ServiceContext(
                 topology.layout(),
                 exchange,
@@ -67,7 +65,7 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 topology.tuning().createAllocationPolicy(),
                 previousReleases,
                 topology.tuning(),
-                createReplicaConfig(maxRetentionBytes),
+                createReplicaConfig(),
                 environment);
     }
 
@@ -76,11 +74,11 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
                 && ReplicaDefinition.isLoopbackHost(node.bindHost());
     }
 
-    private ReplicaConfig createReplicaConfig(long maxRetentionBytes) {
+    private ReplicaConfig createReplicaConfig() {
         Tuning tuning = topology.tuning();
         LogConfig logConfig = LogConfig.builder()
                 .setPipelineDepth(PIPELINE_DEPTH)
-                .setRetentionBytes(Math.min(maxRetentionBytes, tuning.getLong(Setting.LOG_RETENTION_KIB) << 10))
+                .setRetentionBytes(tuning.getLong(Setting.LOG_RETENTION_KIB) << 10)
                 .setElectionTimeoutNs(MILLISECONDS.toNanos(tuning.getLong(Setting.ELECTION_TIMEOUT_MS)))
                 .setBatchesFollowerApplies(true)
                 // A shared log syncs all the time anyway, so the earlier of two followers shortens a commit.

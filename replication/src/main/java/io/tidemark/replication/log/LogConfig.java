@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
  * @param name of the replica, for log messages
  * @param retentionBytes the disk budget for segments and snapshots. The latest snapshot and the entries after it are kept
  *     even if they exceed it
+ * @param minActiveBytes see {@link #getActiveBytes}
  * @param bufferBytes the memory for recent entries, a power of two. It bounds how far a disk may lag
  * @param electionTimeoutNs how long a leader may be silent before it is replaced
  * @param exclusionDelayNs how long a follower may be silent before the other two replicas exclude it
@@ -27,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 public record LogConfig(
         String name,
         long retentionBytes,
+        long minActiveBytes,
         int bufferBytes,
         long electionTimeoutNs,
         long exclusionDelayNs,
@@ -40,6 +42,7 @@ public record LogConfig(
     public static final int MIN_RETENTION_BYTES = 16 << 10;
     public static final int MIN_BUFFER_BYTES = 2 * ReplicatedLog.MAX_ENTRY_LENGTH;
 
+    private static final int SNAPSHOTS_PER_ACTIVE_LOG = 8;
     private static final long MIN_SEGMENT_SIZE = 2 << 10;
     private static final long MAX_SEGMENT_SIZE = 16 << 20;
     private static final int SEGMENTS_PER_BUDGET = 64;
@@ -48,6 +51,7 @@ public record LogConfig(
 
     public LogConfig {
         checkRange("retentionBytes", retentionBytes, MIN_RETENTION_BYTES, Long.MAX_VALUE);
+        checkRange("minActiveBytes", minActiveBytes, MIN_RETENTION_BYTES, Long.MAX_VALUE);
         checkRange("bufferBytes", bufferBytes, MIN_BUFFER_BYTES, 1 << 28);
         checkRange("electionTimeoutNs", electionTimeoutNs, MIN_ELECTION_TIMEOUT_NS, MAX_ELECTION_TIMEOUT_NS);
         checkRange("pipelineDepth", pipelineDepth, 1, 1024);
@@ -64,9 +68,18 @@ public record LogConfig(
         return new Builder();
     }
 
+    /**
+     * Returns the size of the <em>active log</em>: the end of the retained log that replication uses, and whose index is in memory. The rest
+     * serves only readers of the files, so a larger retention costs neither heap nor time at a restart. It grows with {@code snapshotBytes},
+     * so that snapshots do not write more than the log does.
+     */
+    public long getActiveBytes(long snapshotBytes) {
+        return Math.min(retentionBytes, Math.max(minActiveBytes, SNAPSHOTS_PER_ACTIVE_LOG * snapshotBytes));
+    }
+
     /** Returns how many bytes of entries are appended between two snapshots, which bounds the replay at a restart. */
-    public long getSnapshotIntervalBytes() {
-        return retentionBytes / 8;
+    public long getSnapshotIntervalBytes(long snapshotBytes) {
+        return getActiveBytes(snapshotBytes) / SNAPSHOTS_PER_ACTIVE_LOG;
     }
 
     public long getSegmentSize() {
@@ -84,6 +97,7 @@ public record LogConfig(
     public static final class Builder {
         private String name = "replica";
         private long retentionBytes = 256 << 20;
+        private long minActiveBytes = 256 << 20;
         private int bufferBytes = 4 << 20;
         private long electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(110);
         private long exclusionDelayNs = TimeUnit.SECONDS.toNanos(5);
@@ -103,6 +117,11 @@ public record LogConfig(
 
         public Builder setRetentionBytes(long retentionBytes) {
             this.retentionBytes = retentionBytes;
+            return this;
+        }
+
+        public Builder setMinActiveBytes(long minActiveBytes) {
+            this.minActiveBytes = minActiveBytes;
             return this;
         }
 
@@ -155,6 +174,7 @@ public record LogConfig(
             return new LogConfig(
                     name,
                     retentionBytes,
+                    minActiveBytes,
                     bufferBytes,
                     electionTimeoutNs,
                     exclusionDelayNs,

@@ -83,8 +83,10 @@ public interface ReplicatedLog extends Network.Listener {
     /**
      * Starts to verify the retained log, and to replace missing or damaged parts with a peer's. Damage behind the latest snapshot
      * stops the replica. The result tells whether the repair has finished.
+     *
+     * @param snapshotIndex the snapshot up to which it verifies. With any other value it verifies the whole log
      */
-    BooleanSupplier requestHistoryRepair();
+    BooleanSupplier requestHistoryRepair(long snapshotIndex);
 
     /** Returns whether this replica leads, and has measured that a network hop outlasts a sync. */
     boolean isNetworkSlow();

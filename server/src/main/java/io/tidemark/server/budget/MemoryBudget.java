@@ -29,6 +29,8 @@ public final class MemoryBudget {
     private static final long MIB = 1 << 20;
     private static final long PROCESS_BYTES = 128 * MIB;
     private static final long PROCESS_BYTES_PER_ACCOUNT = 512;
+
+    /** Includes 8 MiB for the index of the active log: 2.5 bytes for each record, and those of an idle group have 80 bytes. */
     private static final long REPLICA_BYTES = 16 * MIB;
 
     private static final int GATEWAY_CAPACITY = 1 << 20;
@@ -36,12 +38,6 @@ public final class MemoryBudget {
 
     private static final long GATEWAY_ORDER_BYTES = 192;
     private static final long ENGINE_ORDER_BYTES = 128;
-
-    /** The index of a log takes up to 2.5 bytes for each record, and those of an idle group have 80 bytes. */
-    private static final long LOG_BYTES_PER_INDEX_BYTE = 32;
-
-    /** The part of {@link #REPLICA_BYTES} that is for the index of the default retention. */
-    private static final long DEFAULT_INDEX_BYTES = 8 * MIB;
 
     /** Old events are regenerated with one copy for this many gateways, if the heap has room for their opening states. */
     private static final int GATEWAYS_PER_REPLAYER = 8;
@@ -77,7 +73,6 @@ public final class MemoryBudget {
     private final long directBytes;
     private final int gatewayCount;
     private final int replayerCount;
-    private final long maxRetentionBytes;
     private final GrowthLimit growthLimit;
 
     /** The gateways that share the memory for FIX. A gateway never loses all of its sessions. */
@@ -85,7 +80,7 @@ public final class MemoryBudget {
 
     /**
      * Refuses an {@code oldGenerationBytes} that would leave next to no capacity. That minimum is the one of release 0.3.0, so that an
-     * upgrade needs no more memory. The copies and the log's index get only what exceeds it.
+     * upgrade needs no more memory. The copies get only what exceeds it.
      */
     public MemoryBudget(
             Topology topology,
@@ -131,10 +126,7 @@ public final class MemoryBudget {
         long copyBytes = minReplayerCount * gatewayStateBytes;
         excessBytes -= Math.max(copyBytes - youngGenerationBytes, Math.min(copyBytes, excessBytes / 2));
 
-        long retentionBytes = topology.tuning().getLong(Setting.LOG_RETENTION_KIB) << 10;
-        maxRetentionBytes = (DEFAULT_INDEX_BYTES + excessBytes / 2 / roles.size()) * LOG_BYTES_PER_INDEX_BYTE;
-        long indexBytes = Math.min(retentionBytes, maxRetentionBytes) / LOG_BYTES_PER_INDEX_BYTE - DEFAULT_INDEX_BYTES;
-        long freeBytes = requiredBytes - openingBytes + excessBytes - roles.size() * Math.max(0, indexBytes);
+        long freeBytes = requiredBytes - openingBytes + excessBytes;
         // Further copies take half of what the full capacities leave.
         double replayerBytes = (gatewayStateBytes + fullGatewayBytes) / ORDER_SHARE;
         double surplusBytes = Math.max(0, freeBytes - fullCapacityBytes);
@@ -174,11 +166,6 @@ public final class MemoryBudget {
 
     public ReplayerHeapCheck createReplayerHeapCheck() {
         return new ReplayerHeapCheck(gatewayCount);
-    }
-
-    /** Returns the largest retention of each replica's log whose index fits. */
-    public long getMaxRetentionBytes() {
-        return maxRetentionBytes;
     }
 
     public GrowthLimit getGrowthLimit() {

@@ -15,7 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -47,7 +47,7 @@ public final class EventStream {
     private final EventStore gapArchive;
     private final Worker worker;
     private final FairExecutor archiveExecutor;
-    private final Supplier<BooleanSupplier> repairStarter;
+    private final LongFunction<BooleanSupplier> repairStarter;
     private final EventBatchWriter batch = new EventBatchWriter();
 
     /**
@@ -74,14 +74,14 @@ public final class EventStream {
     /** Whether {@link #archive} serves the current readers. It is decided for the first, whose copy then fills the heap. */
     private boolean isReplaying;
 
-    /** {@code repairStarter} starts a repair of the log that {@code archive} reads, and its result tells whether that has finished. */
+    /** {@code repairStarter} starts a repair of the log that {@code archive} reads, up to a snapshot index, and its result tells whether that has finished. */
     public EventStream(
             EventRing ring,
             EventStore archive,
             BooleanSupplier canReplay,
             EventStore gapArchive,
             Worker worker,
-            Supplier<BooleanSupplier> repairStarter) {
+            LongFunction<BooleanSupplier> repairStarter) {
         this.canReplay = canReplay;
         this.gapArchive = gapArchive;
         this.repairStarter = repairStarter;
@@ -359,7 +359,7 @@ public final class EventStream {
                 leaveArchive();
             } else if (chunk.isGap() && isReplaying && isRepairFinished == null) {
                 // A peer may retain the events, which only a replay can use.
-                isRepairFinished = repairStarter.get();
+                isRepairFinished = repairStarter.apply(chunk.snapshotIndex());
             } else if (chunk.countBytes() > 2L * chunkBytes && !tryClaimOversizeChunk()) {
                 needsOversizeChunk = true;
                 releaseChunk();
@@ -376,7 +376,7 @@ public final class EventStream {
                 failedReadCount = 0;
                 isRepairFinished = null;
             } else if (++failedReadCount % MAX_FAILED_READ_COUNT == 0) {
-                isRepairFinished = repairStarter.get();
+                isRepairFinished = repairStarter.apply(chunk.snapshotIndex());
             }
         }
 

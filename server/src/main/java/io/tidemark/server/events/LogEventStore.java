@@ -11,7 +11,10 @@ import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.server.loop.ThrottledLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
@@ -22,6 +25,13 @@ import org.jspecify.annotations.Nullable;
  * they are the original events, and the order path never writes an event to disk.
  */
 public final class LogEventStore implements EventStore {
+    /** Bounds the log that one chunk verifies, so its time does not grow with the retention. */
+    private static final int SCAN_SEGMENT_COUNT = 4;
+
+    /** About the events between two snapshots. A replayer that is further behind a position is replaced. */
+    private static final long MAX_SKIPPED_EVENT_COUNT = 1 << 20;
+
+    private final Map<Long, Long> positionsBySnapshot = new HashMap<>();
     private final Disk disk;
     private final int groupCount;
     private final BiFunction<Outbox, GatewayListener, Gateway> gatewayFactory;
@@ -56,10 +66,8 @@ public final class LogEventStore implements EventStore {
         try {
             return replayChunk(collector, maxByteCount);
         } catch (IOException e) {
-            // Expected when the log is trimmed under the replayer. The retry then starts from a later snapshot.
             log.logWarning("cannot regenerate the events from position {}: {}", position, e.getMessage());
-            replayer = null;
-            return new EventChunk(List.of(), position, /* isGap= */ false);
+            return skipUnreadableLog(collector);
         } finally {
             eventSink = idleSink;
             cache.releaseReplayer(this, replayer);
@@ -74,25 +82,52 @@ public final class LogEventStore implements EventStore {
 
     private EventChunk replayChunk(EventCollector collector, int maxByteCount) throws IOException {
         LogReplayer<Gateway> source = getOrOpenReplayer(collector.firstPosition);
-        Gateway gateway = source.getStateMachine();
-        if (gateway.getEventPosition() > collector.firstPosition) {
-            return GapNotice.encodeGap(gateway, collector.firstPosition, collector.scope);
+        if (source.getStateMachine().getEventPosition() > collector.firstPosition) {
+            return encodeGap(source, collector);
         }
-        boolean hasRescanned = false;
         while (collector.byteCount < maxByteCount) {
             if (!source.applyNextEntry()) {
-                if (hasRescanned) {
+                if (collector.hasPassedFirstPosition) {
                     break;
                 }
                 source.rescanLog();
-                hasRescanned = true;
+                if (!source.applyNextEntry()) {
+                    break;
+                }
             }
         }
         return collector.finishChunk(source.getStateMachine().getEventPosition());
     }
 
+    /**
+     * The log was trimmed under the replayer, or has damage ahead of it. Returns the events so far. Without any, the failure precedes the next
+     * snapshot, so it returns a gap up to the next usable one, or else a retry.
+     */
+    private EventChunk skipUnreadableLog(EventCollector collector) {
+        if (replayer != null && collector.hasPassedFirstPosition) {
+            EventChunk chunk = collector.finishChunk(replayer.getStateMachine().getEventPosition());
+            replayer = null;
+            return chunk;
+        }
+        if (replayer != null) {
+            tryOpenReplayer(replayer.getSnapshotIndex() + 1);
+        }
+        if (replayer != null && replayer.getStateMachine().getEventPosition() > collector.firstPosition) {
+            return encodeGap(replayer, collector);
+        }
+        replayer = null;
+        return new EventChunk(List.of(), collector.firstPosition, /* isGap= */ false);
+    }
+
+    private static EventChunk encodeGap(LogReplayer<Gateway> source, EventCollector collector) {
+        return GapNotice.encodeGap(source.getStateMachine(), collector.firstPosition, collector.scope)
+                .withSnapshotIndex(source.getSnapshotIndex());
+    }
+
     private LogReplayer<Gateway> getOrOpenReplayer(long position) throws IOException {
-        if (replayer == null || replayer.getStateMachine().getEventPosition() > position) {
+        long distance =
+                replayer == null ? -1 : position - replayer.getStateMachine().getEventPosition();
+        if (replayer == null || distance < 0 || distance > MAX_SKIPPED_EVENT_COUNT) {
             replayer = null;
             replayer = openAtNearestSnapshot(position);
         }
@@ -102,30 +137,61 @@ public final class LogEventStore implements EventStore {
     /** Starts at the latest snapshot that does not exceed {@code position}, or else at the oldest retained state. */
     private LogReplayer<Gateway> openAtNearestSnapshot(long position) throws IOException {
         List<Long> snapshotIndexes = CommittedLogReader.listSnapshotIndexes(disk);
-        for (int i = snapshotIndexes.size() - 1; i >= 0; i--) {
-            try {
-                LogReplayer<Gateway> candidate = openReplayerUpTo(snapshotIndexes.get(i), position);
-                if (candidate != null) {
-                    return candidate;
-                }
-            } catch (IOException e) {
-                log.logWarning("cannot replay from snapshot {}: {}", snapshotIndexes.get(i), e.getMessage());
+        positionsBySnapshot.keySet().retainAll(Set.copyOf(snapshotIndexes));
+        // The snapshots up to `lower` qualify, and those from `upper` on do not. Most resumes are recent, so the search
+        // starts at the end.
+        int lower = -1;
+        int upper = snapshotIndexes.size();
+        for (int step = 1; lower + 1 < upper; step *= lower < 0 ? 2 : 1) {
+            int middle = Math.max(upper - step, (lower + upper) / 2);
+            if (readEventPosition(snapshotIndexes.get(middle)) <= position) {
+                lower = middle;
+            } else {
+                upper = middle;
             }
         }
-        return openReplayer(0);
+        long snapshotIndex = lower < 0 ? 0 : snapshotIndexes.get(lower);
+        if (replayer != null && replayer.getSnapshotIndex() == snapshotIndex) {
+            return replayer;
+        }
+        replayer = null;
+        replayer = openReplayer(snapshotIndex);
+        // A snapshot that has been damaged since its position was read must not hide an earlier one.
+        return replayer.getSnapshotIndex() != snapshotIndex && positionsBySnapshot.remove(snapshotIndex) != null
+                ? openAtNearestSnapshot(position)
+                : replayer;
     }
 
-    /** A method of its own, so that no variable holds a rejected copy while the next one is loaded. */
-    private @Nullable LogReplayer<Gateway> openReplayerUpTo(long minSnapshotIndex, long position) throws IOException {
-        LogReplayer<Gateway> candidate = openReplayer(minSnapshotIndex);
-        return candidate.getStateMachine().getEventPosition() <= position ? candidate : null;
+    /** Returns the position of the oldest usable state from {@code snapshotIndex} on. It may leave that state in {@link #replayer}. */
+    private long readEventPosition(long snapshotIndex) {
+        Long knownPosition = positionsBySnapshot.get(snapshotIndex);
+        if (knownPosition != null) {
+            return knownPosition;
+        }
+        tryOpenReplayer(snapshotIndex);
+        if (replayer == null) {
+            return Long.MAX_VALUE;
+        }
+        long position = replayer.getStateMachine().getEventPosition();
+        positionsBySnapshot.put(replayer.getSnapshotIndex(), position);
+        return position;
+    }
+
+    /** Drops {@link #replayer} first, because the heap has room for one copy. It stays null on a failure. */
+    private void tryOpenReplayer(long minSnapshotIndex) {
+        replayer = null;
+        try {
+            replayer = openReplayer(minSnapshotIndex);
+        } catch (IOException e) {
+            log.logWarning("cannot replay from snapshot {}: {}", minSnapshotIndex, e.getMessage());
+        }
     }
 
     private LogReplayer<Gateway> openReplayer(long minSnapshotIndex) throws IOException {
         GatewayListener listener = (position, member, buffer, offset, length) ->
                 eventSink.onAccountEvent(position, member, buffer, offset, length);
         return new LogReplayer<>(
-                new CommittedLogReader(disk, minSnapshotIndex),
+                new CommittedLogReader(disk, minSnapshotIndex, SCAN_SEGMENT_COUNT),
                 groupCount,
                 outbox -> gatewayFactory.apply(outbox, listener),
                 predecessors.apply(listener),
@@ -138,6 +204,7 @@ public final class LogEventStore implements EventStore {
         private final EventBatchWriter batch = new EventBatchWriter();
         private final List<byte[]> frames = new ArrayList<>();
         private long byteCount;
+        private boolean hasPassedFirstPosition;
 
         EventCollector(long firstPosition, AccountScope scope) {
             this.firstPosition = firstPosition;
@@ -146,7 +213,8 @@ public final class LogEventStore implements EventStore {
 
         @Override
         public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
-            if (position >= firstPosition && EventRing.isInScope(scope, member, buffer, offset)) {
+            hasPassedFirstPosition = position >= firstPosition;
+            if (hasPassedFirstPosition && EventRing.isInScope(scope, member, buffer, offset)) {
                 batch.addEvent(buffer, offset);
                 byteCount += length;
                 if (batch.isFull()) {

@@ -81,7 +81,7 @@ public final class GatewayService extends RoleService {
                 replayers::canOpenReplayer,
                 new GapOnlyEventStore(this::getReplica),
                 archiveWorker,
-                () -> getReplica().requestHistoryRepair());
+                snapshotIndex -> getReplica().requestHistoryRepair(snapshotIndex));
         var output = new GatewayOutput(this, ring);
         replica = context.openReplica(outbox -> factory.apply(outbox, output), predecessors.apply(output));
         admissionControl = new AdmissionControl(

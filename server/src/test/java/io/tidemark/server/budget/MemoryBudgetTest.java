@@ -140,18 +140,19 @@ class MemoryBudgetTest {
     }
 
     @Test
-    void raisedRetentionIsLoweredUntilItsIndexAndTheOrdersFit() throws IOException {
+    void raisedRetentionCostsNoHeap() throws IOException {
         Path file = PlacedTopologies.createTopology(directory, new GroupLayout(48, 16, 4), 3)
                 .file();
+        Topology original = Topology.read(file);
+        Capacity defaultCapacity = new MemoryBudget(
+                        original, original.processes().get(0), EXCHANGE, 8L << 30, 0)
+                .computeCapacity(0, 1, false);
         Files.writeString(file, Files.readString(file).replace("[tuning]", "[tuning]\nlog_retention_kib = 4194304"));
         Topology topology = Topology.read(file);
 
         var budget = new MemoryBudget(topology, topology.processes().get(0), EXCHANGE, 8L << 30, 0);
 
-        long indexMib = 68 * ((budget.getMaxRetentionBytes() >> 20) / 32 - 8);
-        double orderMib = budget.computeCapacity(0, 1, false).maxOrderCount() * (192.0 * 54 + 128 * 48) / (1 << 20);
-        assertThat(budget.getMaxRetentionBytes()).isBetween(1L << 30, 2L << 30);
-        assertThat(160 + 68 * 16 + 48 * 22 + indexMib + orderMib * 3 / 2).isLessThan(8_192);
+        assertThat(budget.computeCapacity(0, 1, false)).isEqualTo(defaultCapacity);
     }
 
     /** Release 0.3.0 reports a need of 566 MiB for this node. The state of its gateway takes 264 MiB, and so does a copy. */
@@ -162,7 +163,6 @@ class MemoryBudgetTest {
         MemoryBudget budget = createLargeGatewayBudget(oldGenerationMib, youngGenerationMib);
 
         assertThat(budget.getReplayerCount()).isEqualTo(expectedReplayerCount);
-        assertThat(budget.getMaxRetentionBytes()).isGreaterThanOrEqualTo(256 << 20);
         int orderCount = budget.computeCapacity(0, 90_000, false).maxOrderCount();
         assertThat(orderCount).isGreaterThan(10_000);
         assertThat(555 + 263 * expectedReplayerCount + orderCount * (2 * 192.0 + 128) / (1 << 20))

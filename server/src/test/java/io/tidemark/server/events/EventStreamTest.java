@@ -37,7 +37,7 @@ class EventStreamTest {
             () -> this.canReplay,
             new GapArchive(),
             new Worker(reads::add, completions::add),
-            () -> () -> true);
+            snapshotIndex -> () -> true);
     private long nowNs;
     private int readCount;
     private boolean canReplay = true;

@@ -10,6 +10,7 @@ import io.tidemark.replication.simulated.SimulatedNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +82,37 @@ class RebuiltReplicaEventTest {
 
         assertResumesAt(position);
         assertThat(leader.isRunning()).isTrue();
+    }
+
+    @Test
+    void leaderRepairsASegmentFarAheadOfThePosition() {
+        SimulatedNode<?> leader = getLeader();
+        extendLog(SEGMENT_KIB);
+        int position = trader.events.size();
+        extendLog(16 * SEGMENT_KIB);
+        String segment = findActiveSegment(leader);
+        extendLog(16 * SEGMENT_KIB);
+        assertResumesAt(position);
+
+        leader.getDisk().flipBit(segment, 110);
+
+        assertResumesAt(position);
+    }
+
+    @Test
+    void everyRetainedPositionResumesAlsoAfterItsSnapshotIsDamaged() {
+        List<Integer> positions = new ArrayList<>();
+        for (int step = 0; step < 8; step++) {
+            extendLog(RETENTION_KIB / 12);
+            positions.add(trader.events.size() - 250);
+        }
+        positions.forEach(this::assertResumesAt);
+
+        List<String> snapshots = listFiles(getLeader(), "snapshot-");
+        assertThat(snapshots).hasSizeGreaterThan(2);
+        getLeader().getDisk().flipBit(snapshots.get(1), 100);
+
+        positions.forEach(this::assertResumesAt);
     }
 
     @Test

@@ -310,8 +310,7 @@ public final class SimulatedServers {
                         EXCHANGE,
                         NodeSettings.createOpeningAllocation(topology, EXCHANGE),
                         topology.createPreviousReleases(),
-                        environment,
-                        Long.MAX_VALUE),
+                        environment),
                 worker,
                 new ReplayerCache<>(replayerCount, Duration.ZERO, () -> !isHeapFull),
                 createArchiveDisk(environment.disk()));

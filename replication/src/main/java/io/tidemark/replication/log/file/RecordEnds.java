@@ -4,7 +4,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 
-/** The ascending end offsets of a segment's records, in 2 bytes each. A quiet group retains millions of short records. */
+/** The ascending end offsets of a segment's records, in 2 bytes each. A quiet group has millions of short records. */
 final class RecordEnds {
     /** For each value of an offset's high half, the first record whose offset has at least that one. */
     private final IntArrayList firstRecords = new IntArrayList();

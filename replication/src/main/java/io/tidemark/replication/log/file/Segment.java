@@ -20,8 +20,8 @@ public final class Segment {
     private static final NumberedFiles COPY_NAMES = new NumberedFiles("segment-copy-");
 
     private final long sequence;
-    private final long preparedSize;
-    private final RecordEnds recordEnds = new RecordEnds();
+    private long preparedSize;
+    private RecordEnds recordEnds = new RecordEnds();
     private long firstIndex;
     private long previousTerm;
     private long startPosition;
@@ -114,6 +114,16 @@ public final class Segment {
 
     public void addRecord(int recordLength) {
         recordEnds.addOffset(Math.toIntExact(getEndPosition() - startPosition + recordLength));
+    }
+
+    /** Frees the index of a synced segment, which is then like one that a start has not read: only its file has its records. */
+    public void releaseIndex() {
+        preparedSize = getFileSize();
+        recordEnds = new RecordEnds();
+    }
+
+    public boolean hasIndex() {
+        return recordEnds.getRecordCount() > 0;
     }
 
     public boolean hasSpace(int recordLength) {

@@ -4,6 +4,7 @@ import io.tidemark.replication.io.Disk;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -63,11 +64,14 @@ public final class SegmentScanner {
     /** Returns the segments that can hold entries from {@code index} on, in the order of those entries. */
     public List<Segment> findSegmentsFrom(long index) {
         List<Segment> result = new ArrayList<>();
-        for (int i = Math.max(0, findSegmentIndex(segments, index)); i < segments.size(); i++) {
-            if (segments.get(i).getFirstIndex() < findEndIndex(segments, i)) {
+        long laterFirstIndex = Long.MAX_VALUE;
+        for (int i = segments.size() - 1; i >= 0 && laterFirstIndex > index; i--) {
+            if (segments.get(i).getFirstIndex() < laterFirstIndex) {
+                laterFirstIndex = segments.get(i).getFirstIndex();
                 result.add(segments.get(i));
             }
         }
+        Collections.reverse(result);
         return result;
     }
 

@@ -215,8 +215,8 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
-    public BooleanSupplier requestHistoryRepair() {
-        long passNumber = historyRepair.requestPass();
+    public BooleanSupplier requestHistoryRepair(long snapshotIndex) {
+        long passNumber = historyRepair.requestPass(snapshotIndex);
         return () -> historyRepair.getFinishedPassCount() >= passNumber;
     }
 

@@ -24,6 +24,7 @@ import java.util.List;
 public final class CommittedLogReader {
     private final Disk disk;
     private final Snapshot snapshot;
+    private final int scanSegmentCount;
     private SegmentScanner scanner;
     private Iterator<Segment> remainingSegments;
     private long commitIndex;
@@ -41,7 +42,13 @@ public final class CommittedLogReader {
 
     /** Starts from the oldest usable snapshot whose index is at least {@code minSnapshotIndex}. */
     public CommittedLogReader(Disk disk, long minSnapshotIndex) throws IOException {
+        this(disk, minSnapshotIndex, Integer.MAX_VALUE);
+    }
+
+    /** Reading ends after about {@code scanSegmentCount} segments, and each {@link #rescanLog} adds as many, whatever the log's length. */
+    public CommittedLogReader(Disk disk, long minSnapshotIndex, int scanSegmentCount) throws IOException {
         this.disk = disk;
+        this.scanSegmentCount = scanSegmentCount;
         scanner = new SegmentScanner(disk);
         snapshot = findOldestSnapshot(verifySegments(minSnapshotIndex + 1));
         lastReadIndex = snapshot.index();
@@ -167,9 +174,19 @@ public final class CommittedLogReader {
         }
     }
 
-    /** Scans backward to a gap or {@code minIndex}, finds the commit index, and returns the first index behind that. */
+    /** Verifies further segments as long as no record marks {@code minIndex} as committed. */
     private long verifySegments(long minIndex) throws IOException {
         List<Segment> segments = scanner.findSegmentsFrom(minIndex);
+        for (long count = scanSegmentCount; ; count *= 2) {
+            long firstIndex = verifySegments(segments.subList(0, (int) Math.min(count, segments.size())), minIndex);
+            if (count >= segments.size() || commitIndex >= minIndex) {
+                return firstIndex;
+            }
+        }
+    }
+
+    /** Scans backward to a gap or {@code minIndex}, finds the commit index, and returns the first index behind that. */
+    private long verifySegments(List<Segment> segments, long minIndex) throws IOException {
         // A recovered replica that has not started yet holds only a snapshot.
         long firstIndex = segments.isEmpty() && findLatestSnapshotIndex() > 0 ? Math.max(minIndex, 2) : minIndex;
         for (int i = segments.size() - 1; i >= 0 && tryOpenSegment(segments.get(i)); i--) {

@@ -44,11 +44,8 @@ public final class LogHistory {
 
     /** Returns the entry before the oldest segment that precedes {@code lastEntry}, without reading a file. */
     public EntryId findLastMissingEntry(EntryId lastEntry) {
-        EntryId entry = lastEntry;
-        for (Segment segment; (segment = files.findSegmentIfPresent(entry.index())) != null; ) {
-            entry = getPreviousEntry(segment);
-        }
-        return entry;
+        Segment oldest = files.findOldestSegment(lastEntry.index());
+        return oldest == null ? lastEntry : getPreviousEntry(oldest);
     }
 
     /**

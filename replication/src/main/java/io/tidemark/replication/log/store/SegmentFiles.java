@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ final class SegmentFiles {
 
     private final Disk disk;
     private final SnapshotStore snapshots;
+    private final LogConfig config;
     private final long retentionBytes;
     private final long segmentSize;
     private final List<Segment> segments;
@@ -32,10 +35,11 @@ final class SegmentFiles {
             throws IOException {
         this.disk = disk;
         this.snapshots = snapshots;
+        this.config = config;
         retentionBytes = config.retentionBytes();
         segmentSize = config.getSegmentSize();
         segments = new ArrayList<>(existingSegments);
-        List<String> usedNames = segments.stream().map(Segment::getName).toList();
+        Set<String> usedNames = segments.stream().map(Segment::getName).collect(Collectors.toSet());
         for (long sequence : Segment.listSequences(disk)) {
             nextSequence = Math.max(nextSequence, sequence + 1);
             String name = Segment.formatName(sequence);
@@ -77,8 +81,37 @@ final class SegmentFiles {
         return segment;
     }
 
+    /**
+     * Frees the indexes of the segments that precede both the active log and the latest snapshot.
+     *
+     * @return the lowest index in the other segments
+     */
+    long releaseInactiveSegments(int unsyncedSegmentCount) {
+        long remainingBytes = config.getActiveBytes(snapshots.getLatest().fileSize());
+        int inactiveCount = segments.size();
+        while (inactiveCount > 0 && remainingBytes > 0) {
+            remainingBytes -= segments.get(--inactiveCount).getFileSize();
+        }
+        inactiveCount =
+                Math.max(0, Math.min(inactiveCount, countObsoleteSegments(segments.size() - unsyncedSegmentCount)));
+        segments.subList(0, inactiveCount).stream().filter(Segment::hasIndex).forEach(Segment::releaseIndex);
+        return SegmentScanner.findEndIndex(segments, inactiveCount - 1);
+    }
+
+    /** Returns the oldest segment of those that lead up to {@code index}, or null if none can hold that entry. */
+    @Nullable
+    Segment findOldestSegment(long index) {
+        Segment oldest = null;
+        for (int i = segments.size() - 1; i >= 0; i--) {
+            if (segments.get(i).getFirstIndex() <= (oldest == null ? index : oldest.getFirstIndex() - 1)) {
+                oldest = segments.get(i);
+            }
+        }
+        return oldest;
+    }
+
     /** Returns the lowest index in any segment, or {@link Long#MAX_VALUE}. */
-    long findFirstIndex() {
+    private long findFirstIndex() {
         return SegmentScanner.findEndIndex(segments, -1);
     }
 
@@ -128,15 +161,19 @@ final class SegmentFiles {
         }
     }
 
+    /** Returns how many of the first {@code syncedSegmentCount} segments the latest snapshot replaces. It may be -1. */
+    private int countObsoleteSegments(int syncedSegmentCount) {
+        return SegmentScanner.findSegmentIndex(
+                segments.subList(0, syncedSegmentCount), snapshots.getLatest().index() + 1);
+    }
+
     private boolean isBudgetExceeded() {
         return computeUsedBytes() + segmentSize > retentionBytes;
     }
 
     /** Removes the oldest segments while the budget is exceeded, deletes all but at most one of them, and returns that one. */
     private @Nullable Segment trimSegments(int syncedSegmentCount) {
-        long firstRequiredIndex = snapshots.getLatest().index() + 1;
-        int obsoleteCount =
-                SegmentScanner.findSegmentIndex(segments.subList(0, syncedSegmentCount), firstRequiredIndex);
+        int obsoleteCount = countObsoleteSegments(syncedSegmentCount);
         List<Segment> removedSegments = new ArrayList<>();
         while (removedSegments.size() < obsoleteCount && isBudgetExceeded()) {
             removedSegments.add(segments.remove(0));

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replica's copy of the log entries, numbered from 1. An append only copies to memory; {@link #startSync} makes it
- * durable in the background. Entries up to the latest snapshot are trimmed when the retention budget is used up. Only the
+ * durable in the background. Entries up to the latest snapshot become unreadable here when they leave the {@linkplain LogConfig#getActiveBytes active log}, and their files are
+ * trimmed when the retention budget is used up. Only the
  * event-loop thread may call, and any method may throw {@link StorageException}.
  */
 public final class SegmentStore {
@@ -137,7 +138,7 @@ public final class SegmentStore {
             segment = files.startSegment(record, writer.getUnsyncedSegmentCount());
             segment.setStartPosition(writer.getEndPosition());
             activeSegment = segment;
-            firstIndex = Math.max(firstIndex, files.findFirstIndex());
+            firstIndex = Math.max(firstIndex, files.releaseInactiveSegments(writer.getUnsyncedSegmentCount() + 1));
             syncedIndex = Math.max(syncedIndex, firstIndex - 1);
         }
         writer.appendRecord(segment, record);

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.replication.Replica;
 import io.tidemark.replication.io.ReplicaIds;
 import io.tidemark.replication.log.LogConfig;
+import io.tidemark.replication.log.store.CommittedLogReader;
 import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.SimulatedFault;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +59,17 @@ class RaftSimulationTest {
         runSeeds(20, seed -> {
             var run = new Run(seed, /* isMembershipVolatile= */ false, /* sharesProcesses= */ seed % 2 == 0);
             run.scheduleHistoryRepair();
+            return run;
+        });
+    }
+
+    /** Most of the retained log has no index, so a follower that is behind it needs a snapshot. A repair ends at a random snapshot. */
+    @Test
+    void committedEntriesSurviveAllFaultsWithAShortActiveLog() {
+        runSeeds(20, seed -> {
+            var run = new Run(seed, /* isMembershipVolatile= */ seed % 3 == 0, /* sharesProcesses= */ seed % 2 == 0);
+            run.group.config.setMinActiveBytes(LogConfig.MIN_RETENTION_BYTES);
+            run.schedulePartialRepair();
             return run;
         });
     }
@@ -124,11 +137,26 @@ class RaftSimulationTest {
         void scheduleHistoryRepair() {
             var node = group.getNode(random.nextInt(ReplicaIds.REPLICA_COUNT));
             if (node.isRunning()) {
-                node.getReplica().requestHistoryRepair();
+                node.getReplica().requestHistoryRepair(Long.MAX_VALUE);
             }
             group.cluster
                     .getScheduler()
                     .schedule(random.nextLong(MILLISECONDS.toNanos(200)), this::scheduleHistoryRepair);
+        }
+
+        void schedulePartialRepair() {
+            var node = group.getNode(random.nextInt(ReplicaIds.REPLICA_COUNT));
+            try {
+                List<Long> indexes = CommittedLogReader.listSnapshotIndexes(node.getDisk());
+                if (node.isRunning() && !indexes.isEmpty()) {
+                    node.getReplica().requestHistoryRepair(indexes.get(random.nextInt(indexes.size())));
+                }
+            } catch (IOException error) {
+                throw new UncheckedIOException(error);
+            }
+            group.cluster
+                    .getScheduler()
+                    .schedule(random.nextLong(MILLISECONDS.toNanos(200)), this::schedulePartialRepair);
         }
 
         private void runFaults() {

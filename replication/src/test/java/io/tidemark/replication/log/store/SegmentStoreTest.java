@@ -63,6 +63,35 @@ class SegmentStoreTest {
     }
 
     @Test
+    void onlyTheActiveLogKeepsItsIndexAndAllFilesStay() {
+        LogConfig config = LogConfig.builder()
+                .setRetentionBytes(1 << 20)
+                .setMinActiveBytes(64 << 10)
+                .setBufferBytes(LogConfig.MIN_BUFFER_BYTES)
+                .build();
+        var snapshots = new SnapshotStore(disk);
+        store = new SegmentStore(disk, snapshots, config, createWriterOfFullLog());
+        for (int count = 1; count <= 150; count++) {
+            appendEntries(1, 1, 5001);
+            syncStore();
+            if (count == 100) {
+                assertThat(store.getFirstIndex()).as("without a snapshot").isOne();
+            }
+            if (count >= 100) {
+                snapshots.saveSnapshot(count, 1, output -> {}, () -> {});
+            }
+        }
+
+        assertThat(store.getFirstIndex()).isBetween(135L, 141L);
+        assertThat(LongStream.rangeClosed(1, 150)
+                        .filter(index -> store.findSegment(index).hasIndex())
+                        .min())
+                .hasValue(store.getFirstIndex());
+        assertThat(disk.listFiles())
+                .contains(SegmentStore.formatSegmentName(store.findSegment(1).getSequence()));
+    }
+
+    @Test
     void replacedSuffixIsUnsyncedAtFirstAndNeverReturns() {
         appendEntries(10, 1, 100);
         syncStore();

@@ -1,6 +1,7 @@
 package io.tidemark.replication.log.raft.history;
 
 import io.tidemark.replication.log.file.EntryId;
+import io.tidemark.replication.log.file.Snapshot;
 import io.tidemark.replication.log.raft.state.PeerMonitor;
 import io.tidemark.replication.log.raft.state.RaftContext;
 import io.tidemark.replication.log.raft.wire.HistoryChunkDecoder;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * the log, and on request. All but the first read and verify the existing files.
  */
 public final class HistoryRepair {
+    private static final long NO_VERIFICATION = -1;
+
     private final RaftContext context;
     private final PeerMonitor monitor;
     private final NanoClock clock;
@@ -24,7 +27,8 @@ public final class HistoryRepair {
     /** Until this pass has finished, the log may lack entries that the peers retain. */
     private long completingPassNumber = 1;
 
-    private boolean isVerificationDue;
+    /** The highest index up to which the next pass must verify, or {@link #NO_VERIFICATION}. */
+    private long verificationIndex = NO_VERIFICATION;
 
     /** The entry from which the verification starts, once it is checkpointed. */
     private @Nullable EntryId awaitedEntry;
@@ -37,15 +41,17 @@ public final class HistoryRepair {
         this.clock = clock;
     }
 
-    /** Returns the number of a pass that starts after this call. */
-    public long requestPass() {
-        isVerificationDue = true;
+    /** Returns the number of a pass that starts after this call. It verifies up to the snapshot at {@code snapshotIndex}, or without one all files. */
+    public long requestPass(long snapshotIndex) {
+        verificationIndex = Math.max(
+                verificationIndex,
+                context.snapshots.findSnapshot(snapshotIndex) == null ? Long.MAX_VALUE : snapshotIndex);
         requestedPassCount = startedPassCount + 1;
         return requestedPassCount;
     }
 
     void onLogReplaced() {
-        completingPassNumber = requestPass();
+        completingPassNumber = requestPass(Long.MAX_VALUE);
     }
 
     public long getFinishedPassCount() {
@@ -86,9 +92,12 @@ public final class HistoryRepair {
     private void startPass() {
         startedPassCount++;
         var lastEntry = new EntryId(context.getCommitIndex(), context.log.getTerm(context.getCommitIndex()));
-        if (isVerificationDue) {
-            isVerificationDue = false;
-            awaitedEntry = lastEntry;
+        if (verificationIndex != NO_VERIFICATION) {
+            Snapshot snapshot = context.snapshots.findSnapshot(verificationIndex);
+            awaitedEntry = snapshot == null || snapshot.index() > lastEntry.index()
+                    ? lastEntry
+                    : new EntryId(snapshot.index(), snapshot.term());
+            verificationIndex = NO_VERIFICATION;
             context.log.requestCheckpoint();
         } else {
             startCopy(context.logHistory.findLastMissingEntry(lastEntry));

@@ -7,12 +7,15 @@ import java.util.concurrent.TimeUnit;
 
 /** A leader's choice of the one follower that saves the next snapshot, so that the other stays ready for a failover. Lives for one term. */
 final class SnapshotAssignment {
-    /** A follower loses its assignment once this time has passed, and the log has grown by a quarter of the budget. */
+    /** A follower loses its assignment once this time has passed, and the log has grown by a quarter of its active size. */
     private static final long MIN_DURATION_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final RaftContext context;
     private final Pipeline pipeline;
-    private final long intervalBytes;
+
+    /** Groups with equal load must not all write their snapshots at the same time. */
+    private final double intervalFactor;
+
     private int follower = NO_REPLICA;
     private long startIndex;
     private long startNs;
@@ -20,9 +23,8 @@ final class SnapshotAssignment {
     SnapshotAssignment(RaftContext context, Pipeline pipeline) {
         this.context = context;
         this.pipeline = pipeline;
-        // Groups with equal load must not all write their snapshots at the same time.
-        long meanIntervalBytes = context.config.getSnapshotIntervalBytes();
-        intervalBytes = meanIntervalBytes / 2 + context.random.nextLong(meanIntervalBytes);
+        long meanIntervalBytes = getMeanIntervalBytes();
+        intervalFactor = 0.5 + (double) context.random.nextLong(meanIntervalBytes) / meanIntervalBytes;
     }
 
     /** Returns the assigned follower, or {@code NO_REPLICA} if no snapshot is due. */
@@ -53,16 +55,21 @@ final class SnapshotAssignment {
 
     private boolean isExpired(long nowNs) {
         return nowNs - startNs >= MIN_DURATION_NS
-                && context.log.countBytesAfter(startIndex) >= context.config.retentionBytes() / 4;
+                && context.log.countBytesAfter(startIndex) >= context.getActiveLogBytes() / 4;
     }
 
     /**
      * A new snapshot allows the log to trim what a follower that is catching up still needs. Under load that follower would
-     * restart its transfer for ever, so the snapshot waits for it, up to the retention budget.
+     * restart its transfer for ever, so the snapshot waits for it, up to the size of the active log.
      */
     private long getThresholdBytes(long nowNs) {
         boolean isDeferred = pipeline.getPrimary().isCatchingUp(nowNs)
                 || pipeline.getStandby().isCatchingUp(nowNs);
-        return isDeferred ? context.config.retentionBytes() : intervalBytes;
+        return isDeferred ? context.getActiveLogBytes() : Math.round(intervalFactor * getMeanIntervalBytes());
+    }
+
+    private long getMeanIntervalBytes() {
+        return context.config.getSnapshotIntervalBytes(
+                context.snapshots.getLatest().fileSize());
     }
 }

@@ -76,7 +76,7 @@ public final class Applier {
         return context.snapshotDeadline.isExpired()
                 && appliedIndex > context.getSnapshotIndex()
                 && context.log.countBytesAfter(appliedIndex) - context.log.countBytesAfter(context.getCommitIndex())
-                        <= context.config.retentionBytes();
+                        <= context.getActiveLogBytes();
     }
 
     /** Returns whether the last poll found all committed entries applied, apart from those that committed during the last batch. */

@@ -76,6 +76,11 @@ public final class RaftContext {
         return snapshots.getLatest().index();
     }
 
+    /** See {@link LogConfig#getActiveBytes}. */
+    public long getActiveLogBytes() {
+        return config.getActiveBytes(snapshots.getLatest().fileSize());
+    }
+
     public long getCommitIndex() {
         return commitIndex;
     }

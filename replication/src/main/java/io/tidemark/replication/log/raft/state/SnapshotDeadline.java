@@ -1,7 +1,7 @@
 package io.tidemark.replication.log.raft.state;
 
 /**
- * Detects that the log outgrows its budget because no snapshot arrives, so that this replica saves its own. It counts rounds of
+ * Detects that the active log outgrows its budget because no snapshot arrives, so that this replica saves its own. It counts rounds of
  * the {@link PeerMonitor}.
  */
 public final class SnapshotDeadline {
@@ -17,7 +17,7 @@ public final class SnapshotDeadline {
     }
 
     public void endRound() {
-        long budgetBytes = context.config.retentionBytes();
+        long budgetBytes = context.getActiveLogBytes();
         boolean hasExcess = snapshotIndex == context.getSnapshotIndex()
                 && context.log.countBytesAfter(snapshotIndex) - budgetBytes > budgetBytes / 2;
         excessRoundCount = hasExcess ? excessRoundCount + 1 : 0;
