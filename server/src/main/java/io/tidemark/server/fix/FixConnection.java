@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 public final class FixConnection implements ConnectionListener {
 
     /** A FIX message takes a replica about as long as this many binary requests, and is charged as much. */
-    private static final int REQUESTS_PER_MESSAGE = 8;
+    private static final int REQUESTS_PER_MESSAGE = 4;
 
     /** The responses to the TestRequest before the Logout response, and to an earlier one. */
     private static final int MAX_FINAL_HEARTBEAT_COUNT = 2;
@@ -339,12 +339,16 @@ public final class FixConnection implements ConnectionListener {
 
     private static int getFlags(MessageFields message) {
         CharSequence type = message.findValue(FIX44Tags.MsgType);
-        return switch (type == null || type.length() != 1 ? FIX44MsgTypes.Reject : type.charAt(0)) {
-            case FIX44MsgTypes.NewOrderSingle -> CommandGate.ADDS_RISK;
-            case FIX44MsgTypes.OrderCancelReplaceRequest -> CommandGate.ADDS_RISK | CommandGate.REMOVES_RISK;
-            case FIX44MsgTypes.OrderCancelRequest, FIX44MsgTypes.OrderMassCancelRequest -> CommandGate.REMOVES_RISK;
-            default -> 0;
-        };
+        int resendFlag = message.hasValue(FIX44Tags.PossDupFlag, "Y") ? CommandGate.ADDS_NO_LOAD : 0;
+        return resendFlag
+                | switch (type == null || type.length() != 1 ? FIX44MsgTypes.Reject : type.charAt(0)) {
+                    case FIX44MsgTypes.NewOrderSingle -> CommandGate.ADDS_RISK;
+                    case FIX44MsgTypes.OrderCancelReplaceRequest -> CommandGate.ADDS_RISK | CommandGate.REMOVES_RISK;
+                    case FIX44MsgTypes.OrderCancelRequest, FIX44MsgTypes.OrderMassCancelRequest ->
+                        CommandGate.REMOVES_RISK;
+                    case FIX44MsgTypes.OrderStatusRequest -> 0;
+                    default -> CommandGate.ADDS_NO_LOAD;
+                };
     }
 
     /** Fills {@link #command}, and returns its length. */

@@ -59,9 +59,10 @@ class FixConnectionTest {
         final ByteBuffer input = ByteBuffer.allocate(1 << 20).flip();
         final ByteBuffer output = ByteBuffer.allocate(1 << 13);
         final SimulatedServers.Server leader = servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY));
+        final GatewayService service = (GatewayService) leader.service();
         final FixConnection connection = new FixConnection(
                 ++connectionCount,
-                (GatewayService) leader.service(),
+                service,
                 leader.authenticator(),
                 new MessageParser(),
                 refusals::add,
@@ -71,8 +72,8 @@ class FixConnectionTest {
         /** Returns false on back pressure. */
         boolean sendText(String text) {
             input.compact().put(text.replace('|', '\1').getBytes(ISO_8859_1)).flip();
-            boolean hasReadAll = connection.readMessages(input, servers.getTimeNs());
-            connection.poll(servers.getTimeNs());
+            boolean hasReadAll = connection.readMessages(input, service.getNowNs());
+            connection.poll(service.getNowNs());
             return hasReadAll && connection.getQueuedByteCount() == 0;
         }
 
@@ -430,6 +431,37 @@ class FixConnectionTest {
         assertThat(client.exchangeText("")).hasSize(1_000).allMatch(report -> report.contains("|150=0|"));
     }
 
+    /** B973: the gateway needs several seconds for the orders, and the Heartbeat or the last resent order follows the first after 1 s. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void heartbeatOrResendMakesNoOverloadOfABurst(boolean isResend, @TempDir Path directory) throws IOException {
+        int orderCount = 2_500;
+        int stepCount = 100;
+        servers = new SimulatedServers(directory, Map.of());
+        servers.runFor(Duration.ofSeconds(10));
+        Client client = logOn();
+        servers.getCluster()
+                .getGroupNodes(SimulatedServers.GATEWAY)
+                .forEach(node -> node.setMaxCpuWait(Duration.ofMillis(120).toNanos()));
+
+        int seqNum = 2;
+        for (int step = 1; step <= stepCount; step++) {
+            for (; seqNum < 2 + (isResend ? step * orderCount / stepCount : orderCount); seqNum++) {
+                client.sendText(formatMessage(
+                        "D",
+                        seqNum,
+                        (isResend ? "43=Y|122=" + formatTime() + "|" : "") + "11=" + seqNum + "|" + ORDER_TERMS));
+            }
+            client.sendText(step == stepCount ? formatMessage("0", seqNum, "") : "");
+            servers.runFor(Duration.ofMillis(10));
+        }
+        List<String> reports = new ArrayList<>(client.exchangeText(""));
+        servers.runFor(Duration.ofSeconds(2));
+        reports.addAll(client.exchangeText(""));
+
+        assertThat(reports).filteredOn(report -> report.contains("|150=0|")).hasSize(orderCount);
+    }
+
     @Test
     void randomlyDamagedMessagesStopNoNode() {
         SplittableRandom random = new SplittableRandom(1);
@@ -715,14 +747,17 @@ class FixConnectionTest {
         return formatMessage("D", seqNum, "11=" + seqNum + "|" + ORDER_TERMS);
     }
 
-    private String formatMessage(String type, int seqNum, String body) {
+    private String formatTime() {
         var service = (GatewayService)
                 servers.getServer(servers.awaitLeader(SimulatedServers.GATEWAY)).service();
-        String sendingTime = DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss", Locale.ROOT)
+        return DateTimeFormatter.ofPattern("yyyyMMdd-HH:mm:ss", Locale.ROOT)
                 .withZone(ZoneOffset.UTC)
                 .format(Instant.ofEpochMilli(service.getWallTimeMs() + clockSkewMs));
+    }
+
+    private String formatMessage(String type, int seqNum, String body) {
         String fields =
-                "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + seqNum + "|52=" + sendingTime + "|" + body;
+                "35=" + type + "|49=" + senderCompId + "|56=TIDEMARK|34=" + seqNum + "|52=" + formatTime() + "|" + body;
         String message = "8=FIX.4.4|9=" + fields.length() + "|" + fields;
         return message + "10=%03d|".formatted(message.replace('|', '\1').chars().sum() % 256);
     }

@@ -204,6 +204,9 @@ class FixTest {
             Map<String, String> execTypesByClOrdId = new HashMap<>();
             for (int sequence = 2; sequence < 2 + 2 * orderCount; sequence++) {
                 Message report = client.expectMessage("17=DELTA1:" + sequence);
+                assertThat(report.getString(ExecType.FIELD))
+                        .as("ExecType of %s", report)
+                        .isIn("0", "F");
                 String clOrdId = report.getString(ClOrdID.FIELD);
                 execTypesByClOrdId.merge(clOrdId, report.getString(ExecType.FIELD), String::concat);
                 dropCopy.expectMessage("17=DELTA1:" + sequence + "|11=" + clOrdId);

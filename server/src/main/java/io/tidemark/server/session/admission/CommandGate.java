@@ -15,6 +15,9 @@ public interface CommandGate {
     /** A flag of a command: it has a cancel, a mass cancel or a replace. */
     int REMOVES_RISK = 2;
 
+    /** A flag of a command: it is a session's own message or a resend, so its arrival shows no continuing load. */
+    int ADDS_NO_LOAD = 4;
+
     /** Returns the flags of a command that has a binary request with {@code templateId}. */
     static int getFlags(int templateId) {
         return switch (templateId) {

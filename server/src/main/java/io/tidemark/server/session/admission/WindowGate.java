@@ -98,7 +98,7 @@ final class WindowGate implements CommandGate {
     public boolean offerCommand(DirectBuffer buffer, int offset, int length, int requestCount, int flags, long nowNs) {
         share.addActiveConnections(receivedCount == appliedCount ? 1 : 0);
         receivedCount += requestCount;
-        lastArrivalNs = nowNs;
+        lastArrivalNs = (flags & ADDS_NO_LOAD) == 0 ? nowNs : lastArrivalNs;
         if (waitingCommands.isEmpty()
                 && !selectClosedGroups(flags, nowNs)
                 && !isWindowFull(requestCount)
