@@ -53,6 +53,18 @@ that is reserved for a request from 80 to 32 bytes (21.5 were used in a run of 1
 
 ## Fewer threads
 
-At full size five threads took 3.7 cores. A profile at the same rate for a gateway: `write` 54%, sleeping 16%, `epoll_wait` and `read` 9%, and Java code 20%, or about 1 µs a request.
+At full size, 950,000 requests/s, its seven threads took 3.7 cores. A profile at a similar rate for a gateway: `write` 54%, sleeping 16%, `epoll_wait` and `read` 9%, and Java code 20%.
 So no change of its code can save more than a fifth. A thread that is not saturated sleeps between its polls, and writes as often as the client library permits.
-It now starts a thread for 250,000 requests/s instead of 150,000, which gives three at full size and still two for the reference systems. The library's pacing is unchanged, and every wait counts as latency.
+
+| Threads | Cores | Send p99, ms | Accept p50 / p99, ms | Stolen cores |
+|---|---|---|---|---|
+| 4 | 3.5 | 0.51 | 2.50 / 8.17 | 0.13 |
+| 2 | 2.0 | 1.01 | 3.41 / 12.7 | 0.73 |
+
+That is one run each. The default is now three threads for a cluster at full size. The reference systems keep their two, and 1,000 connections their seven. The library's pacing is unchanged, and every wait counts as latency.
+
+## The wall time of a run
+
+Not shortened. An audited run of 20 s took 89 s: 9 s to generate and prepare the tape, 25 s for the nodes' start and warm-up, 24 s for the tape and its last events, and 26 s for the audit.
+The audit took 360 CPU seconds: the logs 131, garbage collection 49, decoding the history twice 44, its checker 36, the compiler 33 and the false rejects 46, of which the ideal exchange's one thread has 12.
+So the audit could at best be twice as fast without dividing the ideal exchange.

@@ -7,6 +7,7 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.fix.FixTarget;
 import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.server.loop.CorePinning;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.replay.ClusterReplay;
@@ -24,6 +25,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntPredicate;
 import picocli.CommandLine.Command;
@@ -43,6 +45,8 @@ public final class FixCommand implements Callable<Integer> {
 
     /** Lets both generators connect and warm up before their common start. */
     private static final Duration START_DELAY = Duration.ofSeconds(10);
+
+    private static final String THREAD_NAME = "benchmark";
 
     enum Protocol {
         FIX,
@@ -87,17 +91,27 @@ public final class FixCommand implements Callable<Integer> {
             ReferenceData data = workload.exchange().referenceData();
             ReplayOptions schedule =
                     options.createReplayOptions().withStartTime(Instant.now().plus(START_DELAY));
-            var otherReplay = new FutureTask<>(() -> playTape(cluster, data, Protocol.BINARY, otherTape, schedule));
-            if (isMixed) {
-                new Thread(otherReplay, "other-members").start();
-            }
-            boolean isComplete =
-                    printReport(protocol.name(), playTape(cluster, data, protocol, selectedTape, schedule));
-            if (isMixed) {
+            Future<ReplayReport> otherReplay =
+                    isMixed ? startReplay(() -> playTape(cluster, data, Protocol.BINARY, otherTape, schedule)) : null;
+            boolean isComplete = printReport(
+                    protocol.name(),
+                    startReplay(() -> playTape(cluster, data, protocol, selectedTape, schedule))
+                            .get());
+            if (otherReplay != null) {
                 isComplete &= printReport("other members", otherReplay.get());
             }
             return isComplete ? ExitCode.OK : ExitCode.SOFTWARE;
         }
+    }
+
+    /** The threads of the replay and of its clients inherit the cores of this one, which are those that no node has claimed. */
+    private static Future<ReplayReport> startReplay(Callable<ReplayReport> replay) {
+        var task = new FutureTask<>(() -> {
+            CorePinning.avoidClaimedCores(THREAD_NAME);
+            return replay.call();
+        });
+        new Thread(task, THREAD_NAME).start();
+        return task;
     }
 
     /** Returns whether every request was answered. */

@@ -53,6 +53,12 @@ final class MemberClientTarget implements ReplayTarget {
         return configs.size();
     }
 
+    /** The clients' own threads do most of the work. */
+    @Override
+    public int getRequestsPerSecondPerThread() {
+        return 350_000;
+    }
+
     @Override
     public int getConnection(int row) {
         return referenceData.getAccountMember(tape.getAccount(row)) % configs.size();

@@ -57,6 +57,11 @@ public final class FixTarget implements ReplayTarget {
     }
 
     @Override
+    public int getRequestsPerSecondPerThread() {
+        return 60_000;
+    }
+
+    @Override
     public int getConnection(int row) {
         return newRows[row] == NO_ROW ? NO_CONNECTION : referenceData.getAccountGateway(getAccount(row));
     }

@@ -32,11 +32,6 @@ public final class Replay {
 
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MAX_DURATION = Duration.ofDays(7);
-    /**
-     * A thread takes about 1 µs for a request and spends the rest of its core on system calls, the more the less busy it is. So a further
-     * thread takes most of a core from a cluster on the same machine (journal/load-generator.md).
-     */
-    private static final int REQUESTS_PER_SECOND_PER_THREAD = 250_000;
 
     /** Is called on the thread of {@link #run} at the start and then once a second. */
     @FunctionalInterface
@@ -110,9 +105,9 @@ public final class Replay {
     }
 
     /** Leaves three quarters of the cores to a cluster on the same machine. */
-    private static int selectThreadCount(int rowCount, long durationNs) {
+    private int selectThreadCount(int rowCount, long durationNs) {
         double requestsPerSecond = rowCount / Math.max(1, durationNs / 1e9);
-        int neededCount = (int) Math.ceil(requestsPerSecond / REQUESTS_PER_SECOND_PER_THREAD);
+        int neededCount = (int) Math.ceil(requestsPerSecond / target.getRequestsPerSecondPerThread());
         return Math.max(1, Math.min(neededCount, Runtime.getRuntime().availableProcessors() / 4));
     }
 

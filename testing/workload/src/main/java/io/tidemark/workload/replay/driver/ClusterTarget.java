@@ -94,6 +94,12 @@ public final class ClusterTarget implements ReplayTarget {
         return routes.getUnroutableConnection() + 1;
     }
 
+    /** A packet holds several requests, because one connection carries all of a gateway's. */
+    @Override
+    public int getRequestsPerSecondPerThread() {
+        return 350_000;
+    }
+
     @Override
     public int getConnection(int row) {
         return row < maxRowCount && (clientCount == 1 || routes.getClient(row, clientCount) == clientIndex)

@@ -43,6 +43,11 @@ public interface ReplayTarget {
 
     int getConnectionCount();
 
+    /** Returns the rate for which a replay starts a thread. Each takes most of a core, however few requests it has (journal/load-generator.md). */
+    default int getRequestsPerSecondPerThread() {
+        return 150_000;
+    }
+
     /** Returns the connection of a tape row, or {@link #NO_CONNECTION}. Any thread may call. */
     int getConnection(int row);
 
