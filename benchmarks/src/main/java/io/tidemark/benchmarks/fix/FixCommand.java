@@ -13,6 +13,7 @@ import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.replay.ClusterReplay;
 import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.replay.driver.ReplayOptions;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import io.tidemark.workload.replay.report.LatencyDistribution;
 import io.tidemark.workload.replay.report.LatencyKind;
 import io.tidemark.workload.replay.report.ReplayReport;
@@ -40,7 +41,7 @@ import picocli.CommandLine.Spec;
         name = "fix",
         description = "Play a generated workload over FIX on a new local cluster, and print its latency.")
 public final class FixCommand implements Callable<Integer> {
-    private static final Set<Action> ORDER_ACTIONS = Set.of(Action.NEW, Action.CANCEL, Action.REPLACE);
+    static final Set<Action> ORDER_ACTIONS = Set.of(Action.NEW, Action.CANCEL, Action.REPLACE);
     private static final Duration GENERATOR_WARM_UP_CPU_TIME = Duration.ofSeconds(15);
 
     /** Lets both generators connect and warm up before their common start. */
@@ -84,18 +85,20 @@ public final class FixCommand implements Callable<Integer> {
         Tape otherTape = selectOrders(workload, staysBinary);
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ClusterDirectory cluster = run.getCluster();
-            if (protocol == Protocol.FIX) {
-                WarmUp.tradeOverFix(
-                        cluster.path().resolve("generator.warm-up"), GENERATOR_WARM_UP_CPU_TIME, /* isShared= */ false);
+            if (protocol != Protocol.BINARY) {
+                WarmUp.tradeOverTarget(
+                        cluster.path().resolve("generator.warm-up"),
+                        GENERATOR_WARM_UP_CPU_TIME,
+                        /* isShared= */ false,
+                        (scratchCluster, tape) -> createTarget(scratchCluster, tape, /* clientCount= */ 1));
             }
-            ReferenceData data = workload.exchange().referenceData();
             ReplayOptions schedule =
                     options.createReplayOptions().withStartTime(Instant.now().plus(START_DELAY));
             Future<ReplayReport> otherReplay =
-                    isMixed ? startReplay(() -> playTape(cluster, data, Protocol.BINARY, otherTape, schedule)) : null;
+                    isMixed ? startReplay(() -> playTape(cluster, Protocol.BINARY, otherTape, schedule)) : null;
             boolean isComplete = printReport(
                     protocol.name(),
-                    startReplay(() -> playTape(cluster, data, protocol, selectedTape, schedule))
+                    startReplay(() -> playTape(cluster, protocol, selectedTape, schedule))
                             .get());
             if (otherReplay != null) {
                 isComplete &= printReport("other members", otherReplay.get());
@@ -137,19 +140,22 @@ public final class FixCommand implements Callable<Integer> {
         return unansweredCount == 0;
     }
 
-    private ReplayReport playTape(
-            ClusterDirectory cluster, ReferenceData data, Protocol tapeProtocol, Tape tape, ReplayOptions schedule)
+    private ReplayReport playTape(ClusterDirectory cluster, Protocol tapeProtocol, Tape tape, ReplayOptions schedule)
             throws IOException, InterruptedException {
         return switch (tapeProtocol) {
-            case FIX -> Replay.playTape(tape, new FixTarget(cluster, tape), schedule);
-            case JAVA ->
-                Replay.playTape(tape, new MemberClientTarget(cluster, data, tape, options.getClientCount()), schedule);
+            case FIX, JAVA -> Replay.playTape(tape, createTarget(cluster, tape, options.getClientCount()), schedule);
             case BINARY -> {
                 ClusterReplay replay = cluster.connectReplay();
                 replay.setClientCount(options.getClientCount());
                 yield replay.playTape(tape, schedule, null, Replay.ProgressListener.NONE);
             }
         };
+    }
+
+    private ReplayTarget createTarget(ClusterDirectory cluster, Tape tape, int clientCount) throws IOException {
+        return protocol == Protocol.FIX
+                ? new FixTarget(cluster, tape)
+                : new MemberClientTarget(cluster, tape, clientCount);
     }
 
     private static Tape selectOrders(Workload workload, IntPredicate memberFilter) {

@@ -10,6 +10,7 @@ import io.tidemark.protocol.admin.FixedPoint;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.workload.replay.driver.ReplayTarget;
 import io.tidemark.workload.tape.Tape;
@@ -31,12 +32,12 @@ final class MemberClientTarget implements ReplayTarget {
     private final ReferenceData referenceData;
     private final List<ClientConfig> configs;
 
-    /** {@code tape} has the names of {@code referenceData}, and only orders, cancels and replaces. */
-    MemberClientTarget(ClusterDirectory cluster, ReferenceData referenceData, Tape tape, int clientCount)
-            throws IOException {
+    /** {@code tape} has the names of the cluster's reference data, in their order. */
+    MemberClientTarget(ClusterDirectory cluster, Tape tape, int clientCount) throws IOException {
+        referenceData =
+                Exchange.readBinaryFile(cluster.topology().exchangeFile()).referenceData();
         Bounds.checkRange("client count", clientCount, 1, referenceData.getMemberCount());
         this.tape = tape;
-        this.referenceData = referenceData;
         ClientConfig operatorConfig = cluster.createClientConfig(UserRole.OPERATOR);
         Map<String, String> tokens = cluster.readCredentials().getTokens(UserRole.MEMBER);
         configs = IntStream.range(0, clientCount)
@@ -61,7 +62,9 @@ final class MemberClientTarget implements ReplayTarget {
 
     @Override
     public int getConnection(int row) {
-        return referenceData.getAccountMember(tape.getAccount(row)) % configs.size();
+        return FixCommand.ORDER_ACTIONS.contains(tape.getAction(row))
+                ? referenceData.getAccountMember(tape.getAccount(row)) % configs.size()
+                : NO_CONNECTION;
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.tidemark.server.config.tuning.Tuning;
 import io.tidemark.server.directory.DataDirectoryLock;
 import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.replay.ClosedLoopReplay;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import io.tidemark.workload.tape.Tape;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -60,6 +61,12 @@ public final class WarmUp {
     private static final Duration MIN_BUDGET_WITH_FIX = Duration.ofSeconds(10);
 
     private static final int FIX_BUDGET_DIVISOR = 3;
+
+    /** Connects a replay of {@code tape} to {@code cluster}. */
+    @FunctionalInterface
+    public interface TargetFactory {
+        ReplayTarget createTarget(ClusterDirectory cluster, Tape tape) throws IOException;
+    }
 
     @FunctionalInterface
     private interface TapePlayer {
@@ -112,7 +119,7 @@ public final class WarmUp {
             if (node.fixAddress() != null && cpuBudget.compareTo(MIN_BUDGET_WITH_FIX) >= 0) {
                 fixBudget = cpuBudget.dividedBy(FIX_BUDGET_DIVISOR);
                 try {
-                    tradeOverFix(directory, fixBudget, process.isShared());
+                    tradeOverTarget(directory, fixBudget, process.isShared(), FixTarget::new);
                 } catch (IOException | UncheckedIOException e) {
                     LOG.warn("the warm-up of FIX is incomplete: {}", e.toString());
                 }
@@ -158,8 +165,9 @@ public final class WarmUp {
                         shouldStop));
     }
 
-    /** Warms up both ends of a FIX connection. It needs no TLS, because the two protocols share that code. */
-    public static void tradeOverFix(Path directory, Duration cpuBudget, boolean isShared) throws IOException {
+    /** Warms up both ends of a target's connections. It needs no TLS, because all protocols share that code. */
+    public static void tradeOverTarget(Path directory, Duration cpuBudget, boolean isShared, TargetFactory factory)
+            throws IOException {
         tradeOnScratchCluster(
                 directory,
                 cpuBudget,
@@ -167,7 +175,7 @@ public final class WarmUp {
                 isShared,
                 /* maxCrashCount= */ 0,
                 (cluster, tape, shouldStop) -> {
-                    var target = new FixTarget(cluster, tape);
+                    ReplayTarget target = factory.createTarget(cluster, tape);
                     ClosedLoopReplay.playTape(tape, target, target.getConnectionCount(), shouldStop);
                 });
     }
