@@ -7,11 +7,13 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.fix.FixTarget;
 import io.tidemark.cli.warmup.WarmUp;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.server.loop.CorePinning;
 import io.tidemark.workload.generate.WorkloadGenerator;
 import io.tidemark.workload.generate.scenario.Workload;
 import io.tidemark.workload.replay.ClusterReplay;
 import io.tidemark.workload.replay.Replay;
 import io.tidemark.workload.replay.driver.ReplayOptions;
+import io.tidemark.workload.replay.driver.ReplayTarget;
 import io.tidemark.workload.replay.report.LatencyDistribution;
 import io.tidemark.workload.replay.report.LatencyKind;
 import io.tidemark.workload.replay.report.ReplayReport;
@@ -24,6 +26,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntPredicate;
 import picocli.CommandLine.Command;
@@ -38,11 +41,13 @@ import picocli.CommandLine.Spec;
         name = "fix",
         description = "Play a generated workload over FIX on a new local cluster, and print its latency.")
 public final class FixCommand implements Callable<Integer> {
-    private static final Set<Action> ORDER_ACTIONS = Set.of(Action.NEW, Action.CANCEL, Action.REPLACE);
+    static final Set<Action> ORDER_ACTIONS = Set.of(Action.NEW, Action.CANCEL, Action.REPLACE);
     private static final Duration GENERATOR_WARM_UP_CPU_TIME = Duration.ofSeconds(15);
 
     /** Lets both generators connect and warm up before their common start. */
     private static final Duration START_DELAY = Duration.ofSeconds(10);
+
+    private static final String THREAD_NAME = "benchmark";
 
     enum Protocol {
         FIX,
@@ -80,24 +85,36 @@ public final class FixCommand implements Callable<Integer> {
         Tape otherTape = selectOrders(workload, staysBinary);
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
             ClusterDirectory cluster = run.getCluster();
-            if (protocol == Protocol.FIX) {
-                WarmUp.tradeOverFix(
-                        cluster.path().resolve("generator.warm-up"), GENERATOR_WARM_UP_CPU_TIME, /* isShared= */ false);
+            if (protocol != Protocol.BINARY) {
+                WarmUp.tradeOverTarget(
+                        cluster.path().resolve("generator.warm-up"),
+                        GENERATOR_WARM_UP_CPU_TIME,
+                        /* isShared= */ false,
+                        (scratchCluster, tape) -> createTarget(scratchCluster, tape, /* clientCount= */ 1));
             }
-            ReferenceData data = workload.exchange().referenceData();
             ReplayOptions schedule =
                     options.createReplayOptions().withStartTime(Instant.now().plus(START_DELAY));
-            var otherReplay = new FutureTask<>(() -> playTape(cluster, data, Protocol.BINARY, otherTape, schedule));
-            if (isMixed) {
-                new Thread(otherReplay, "other-members").start();
-            }
-            boolean isComplete =
-                    printReport(protocol.name(), playTape(cluster, data, protocol, selectedTape, schedule));
-            if (isMixed) {
+            Future<ReplayReport> otherReplay =
+                    isMixed ? startReplay(() -> playTape(cluster, Protocol.BINARY, otherTape, schedule)) : null;
+            boolean isComplete = printReport(
+                    protocol.name(),
+                    startReplay(() -> playTape(cluster, protocol, selectedTape, schedule))
+                            .get());
+            if (otherReplay != null) {
                 isComplete &= printReport("other members", otherReplay.get());
             }
             return isComplete ? ExitCode.OK : ExitCode.SOFTWARE;
         }
+    }
+
+    /** The threads of the replay and of its clients inherit the cores of this one, which are those that no node has claimed. */
+    private static Future<ReplayReport> startReplay(Callable<ReplayReport> replay) {
+        var task = new FutureTask<>(() -> {
+            CorePinning.avoidClaimedCores(THREAD_NAME);
+            return replay.call();
+        });
+        new Thread(task, THREAD_NAME).start();
+        return task;
     }
 
     /** Returns whether every request was answered. */
@@ -123,19 +140,22 @@ public final class FixCommand implements Callable<Integer> {
         return unansweredCount == 0;
     }
 
-    private ReplayReport playTape(
-            ClusterDirectory cluster, ReferenceData data, Protocol tapeProtocol, Tape tape, ReplayOptions schedule)
+    private ReplayReport playTape(ClusterDirectory cluster, Protocol tapeProtocol, Tape tape, ReplayOptions schedule)
             throws IOException, InterruptedException {
         return switch (tapeProtocol) {
-            case FIX -> Replay.playTape(tape, new FixTarget(cluster, tape), schedule);
-            case JAVA ->
-                Replay.playTape(tape, new MemberClientTarget(cluster, data, tape, options.getClientCount()), schedule);
+            case FIX, JAVA -> Replay.playTape(tape, createTarget(cluster, tape, options.getClientCount()), schedule);
             case BINARY -> {
                 ClusterReplay replay = cluster.connectReplay();
                 replay.setClientCount(options.getClientCount());
                 yield replay.playTape(tape, schedule, null, Replay.ProgressListener.NONE);
             }
         };
+    }
+
+    private ReplayTarget createTarget(ClusterDirectory cluster, Tape tape, int clientCount) throws IOException {
+        return protocol == Protocol.FIX
+                ? new FixTarget(cluster, tape)
+                : new MemberClientTarget(cluster, tape, clientCount);
     }
 
     private static Tape selectOrders(Workload workload, IntPredicate memberFilter) {
