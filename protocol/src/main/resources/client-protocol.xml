@@ -58,6 +58,29 @@
     <field name="reason" id="15" type="Reason"/>
   </sbe:message>
 
+  <!-- The next two stand among the events of an EventBatch, padded to the length of an AccountEvent. Each takes a position, but no
+       sequence number. A session of schema version 4 or below receives neither. -->
+
+  <!-- An account has come to this gateway, without a live order. It has one message for each contract that it holds, and at least one. -->
+  <sbe:message name="AccountArrival" id="890" sinceVersion="5">
+    <field name="lastSequence" id="1" type="int64" description="The account's next event has the next number"/>
+    <field name="sourcePosition" id="2" type="int64" description="The account's events at sourceGateway precede this position. It is -1 if that gateway was lost, and events may be missing"/>
+    <field name="longLots" id="3" type="int64"/>
+    <field name="shortLots" id="4" type="int64"/>
+    <field name="sourceGateway" id="5" type="int32"/>
+    <field name="moveCount" id="6" type="int32" description="As in the Directory"/>
+    <field name="remainingCount" id="7" type="int32" description="How many messages of this arrival follow"/>
+    <field name="account" id="8" type="int32" offset="64"/>
+    <field name="contract" id="9" type="int32" description="-1 if the account holds none"/>
+  </sbe:message>
+
+  <!-- Follows the last event of an account at this gateway. -->
+  <sbe:message name="AccountDeparture" id="891" sinceVersion="5">
+    <field name="lastSequence" id="1" type="int64"/>
+    <field name="account" id="2" type="int32" offset="64"/>
+    <field name="contract" id="3" type="int32" description="-1"/>
+  </sbe:message>
+
   <!-- A deposit or withdrawal, sent alone to the member's ledger shard. Sending the same transferId again returns
        the first result. -->
   <sbe:message name="Transfer" id="6">
@@ -236,6 +259,8 @@
       <field name="account" id="15" type="int32"/>
       <field name="member" id="16" type="int32"/>
       <field name="gateway" id="17" type="int32"/>
+      <field name="moveCount" id="40" type="int32" sinceVersion="5" description="How often the account has changed its gateway"/>
+      <field name="firstSequence" id="41" type="int64" sinceVersion="5" description="Events below this are of a lost gateway, and the positions of a later AccountArrival include them"/>
       <data name="name" id="18" type="Text"/>
     </group>
   </sbe:message>

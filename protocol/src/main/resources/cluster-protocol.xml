@@ -21,6 +21,7 @@
     <field name="refusal" id="12" type="Reason" sinceVersion="2" description="Unless NONE, the order has no funds, and ends for this reason or for a limit that it exceeds"/>
     <field name="cancelOnDisconnect" id="13" type="Flag" sinceVersion="2"/>
     <field name="reservableRequestId" id="14" type="int64" sinceVersion="3" description="If a LotsReserved would accept the order, the id of its request. For an order of the desk, its negative id. Otherwise 0"/>
+    <field name="orderId" id="20" type="int64" sinceVersion="5" description="The account's id of the order, for a move from a lost gateway"/>
   </sbe:message>
 
   <!-- Gateway to engine. Ignored if the order has ended, because its final report is already in the channel. -->
@@ -790,7 +791,34 @@
         <field name="weightedLots" id="2" type="int64" description="Negative if the account has left"/>
     </sbe:message>
 
-    <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
+    <!-- Shard 0 to both gateways of a move: take no request of the account, and end its orders. To an engine, it only asks for the account's
+       last order id. Answered by AccountReleased. -->
+  <sbe:message name="ReleaseAccount" id="892" sinceVersion="5">
+    <field name="moveNumber" id="1" type="int64"/>
+    <field name="account" id="2" type="int32"/>
+  </sbe:message>
+
+  <!-- To shard 0. A gateway's goes through the member's shard, which then has the account's last confirmation. -->
+  <sbe:message name="AccountReleased" id="893" sinceVersion="5">
+    <field name="moveNumber" id="1" type="int64"/>
+    <field name="eventPosition" id="2" type="int64" description="Behind the gateway's AccountDeparture"/>
+    <field name="lastSequence" id="3" type="int64"/>
+    <field name="lastOrderId" id="4" type="int64" description="An engine sets only this"/>
+    <field name="previousDayOrderId" id="5" type="int64"/>
+    <field name="lastFixId" id="6" type="int64" description="The lowest id that the gateway has given a FIX request"/>
+    <field name="account" id="7" type="int32"/>
+    <field name="group" id="8" type="int32" description="The gateway or engine that responds"/>
+  </sbe:message>
+
+  <!-- The member's shard to the new gateway of an account. It goes through shard 0, and so precedes that gateway's SetAccountGateway. -->
+  <sbe:message name="MovedPosition" id="894" sinceVersion="5">
+    <field name="longLots" id="1" type="int64"/>
+    <field name="shortLots" id="2" type="int64"/>
+    <field name="account" id="3" type="int32"/>
+    <field name="contract" id="4" type="int32"/>
+  </sbe:message>
+
+  <!-- The first frame of each end of a connection between nodes. The fields before the nonce never move. -->
   <sbe:message name="PeerHello" id="200">
     <field name="protocolVersion" id="1" type="int32"/>
     <field name="sourceNode" id="2" type="int32"/>

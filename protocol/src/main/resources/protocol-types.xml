@@ -114,5 +114,6 @@
         <validValue name="TRADE_ENTERED">42</validValue>
         <validValue name="POSITION_TRANSFERRED">43</validValue>
         <validValue name="ACCOUNT_REGROUPED">44</validValue>
+    <validValue name="ACCOUNT_MOVED" description="Cancels the orders of an account that changes its gateway. As a RequestResult, the request was not applied and belongs to the account's next gateway. A session of schema version 4 or below receives CANCEL_REQUESTED and UNKNOWN_ACCOUNT">65</validValue>
   </enum>
 </types>

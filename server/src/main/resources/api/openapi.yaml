@@ -812,6 +812,39 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /accounts/{account}/gateway:
+    put:
+      operationId: moveAccount
+      summary: Move an account to another gateway. Its live orders are cancelled
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/pathAccount'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountGateway' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /account-moves:
+    post:
+      operationId: moveAllAccounts
+      summary: Move all accounts of a live or lost gateway to another one
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountMove' } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /accounts/{account}/group:
     put:
       operationId: setGroup
@@ -1716,6 +1749,19 @@ components:
         long_side: { type: boolean }
         quantity: { type: integer, format: int64 }
         price: { $ref: '#/components/schemas/Decimal' }
+    AccountGateway:
+      type: object
+      additionalProperties: false
+      required: [gateway]
+      properties:
+        gateway: { type: integer }
+    AccountMove:
+      type: object
+      additionalProperties: false
+      required: [source_gateway, gateway]
+      properties:
+        source_gateway: { type: integer }
+        gateway: { type: integer }
     AccountGroup:
       type: object
       additionalProperties: false

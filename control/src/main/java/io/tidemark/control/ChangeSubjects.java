@@ -157,8 +157,7 @@ public final class ChangeSubjects {
         }
         boolean affectsParties = update instanceof ReferenceUpdate.AddMember
                 || update instanceof ReferenceUpdate.AddAccount
-                || update instanceof ReferenceUpdate.RegroupingUpdate
-                || update instanceof ReferenceUpdate.SetDefaultLimit
+                || update instanceof ReferenceUpdate.RegroupingUpdate || update instanceof ReferenceUpdate.SetAccountGateway || update instanceof ReferenceUpdate.SetDefaultLimit
                 || update instanceof ReferenceUpdate.SetLimitOverride;
         return List.of(affectsParties ? PARTIES : MARGIN_TERMS);
     }

@@ -122,7 +122,12 @@ public final class CommandPlanner {
         return planUpdates(List.of(update));
     }
 
-    private ChangePlan planRegrouping(Command.SetGroup command) {
+    /** Plans the last step of a valid {@code MoveCommand}. */
+public ChangePlan planMove(List<ReferenceUpdate.SetAccountGateway> updates) {
+return planUpdates(updates);
+}
+
+private ChangePlan planRegrouping(Command.SetGroup command) {
         ReferenceData data = settings.getReferenceData();
         int account = data.requireAccount(command.account());
         String group = Objects.requireNonNullElse(command.group(), "");
@@ -189,7 +194,7 @@ public final class CommandPlanner {
                 .anyMatch(update -> update instanceof ReferenceUpdate.AddMember
                         || update instanceof ReferenceUpdate.AddAccount
                         || update.isListing()
-                        || update instanceof ReferenceUpdate.HedgeUpdate
+                        || update instanceof ReferenceUpdate.HedgeUpdate || update instanceof ReferenceUpdate.SetAccountGateway
                         || update instanceof ReferenceUpdate.RegroupingUpdate);
         return new ChangePlan(
                 isOrdered ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());

@@ -1,5 +1,6 @@
 package io.tidemark.engine;
 
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import io.tidemark.engine.book.BookDepths;
 import io.tidemark.engine.book.BookOrder;
 import io.tidemark.engine.book.BookOrderPool;
@@ -135,6 +136,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final BulkCancels cancels;
     private final LimitCancels limitCancels;
     private final DayCloser dayCloser;
+private final LastOrderIds lastOrderIds;
+private final int engineGroup;
     private final DirectCancels directCancels;
     private final DeskOrders deskOrders;
     private final Corrections corrections;
@@ -208,7 +211,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 layout, settings, deskOrders, matcher, limitCheck, reporter, suspendedContracts, outbox);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
         limitCancels = new LimitCancels(settings, pool, orders, deskOrders, selected, matcher, pacer, writer);
-        dayCloser = new DayCloser(
+        engineGroup = layout.getEngineGroup(index);
+lastOrderIds = new LastOrderIds(exchange.referenceData().getAccountCount());
+dayCloser = new DayCloser(
                 index, layout.gatewayCount(), settings, cancels, marks, reporter, suspendedContracts, outbox);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
     }
@@ -370,7 +375,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         listReservations().stream().anyMatch(reservation -> reservation.account() == probe.account());
                 RegroupingProbes.forwardProbe(probe, isBusy, layout, writer);
             }
-            case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
+            case ReleaseAccountDecoder.TEMPLATE_ID -> lastOrderIds.respondToRelease(sourceGroup, engineGroup, Messages.wrapDecoder(new ReleaseAccountDecoder(), buffer, offset), writer);
+case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
             case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
                 enableCancelOnDisconnect(
                         sourceGroup,
@@ -438,6 +444,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         directCancels.writeSnapshot(output);
         reservations.writeSnapshot(output);
         earlyCancels.writeSnapshot(output);
+lastOrderIds.writeSnapshot(output);
         limitCancels.writeSnapshot(output);
         corrections.writeSnapshot(output);
     }
@@ -464,6 +471,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         directCancels.readSnapshot(input);
         reservations.readSnapshot(input);
         earlyCancels.readSnapshot(input);
+lastOrderIds.readSnapshot(input);
         limitCancels.readSnapshot(input);
         corrections.readSnapshot(input, orders);
     }
@@ -573,6 +581,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         order.setCancelsOnDisconnect(message.cancelOnDisconnectRaw() == Flag.TRUE.value());
         Reason cancelReason = directCancels.checkOrder(order);
         Reason endReason = checkEpochAndDay(order);
+if (endReason == Reason.NONE) {
+lastOrderIds.recordOrder(order.getAccount(), message.orderId());
+}
         if (DeskOrderIds.isDeskOrder(message.reservableRequestId())) {
             boolean isCancelled = earlyCancels.takeCancel(gateway, order.getKey()) && endReason == Reason.NONE;
             corrections.onOrder(

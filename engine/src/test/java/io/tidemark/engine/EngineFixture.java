@@ -113,7 +113,7 @@ public final class EngineFixture implements Outbox {
                         .quantity(quantity)
                         .gatewayQuantity(lacksGatewayLots ? 0 : quantity)
                         .refusal(Reason.NONE)
-                        .reservableRequestId(0)
+                        .reservableRequestId(0).orderId(0)
                         .epoch(epoch)
                         .side(side)
                         .effect(Effect.OPEN)

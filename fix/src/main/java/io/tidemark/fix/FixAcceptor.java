@@ -184,7 +184,17 @@ public final class FixAcceptor {
         sessions.setRetention(idPercent, fillPercent);
     }
 
-    public void onDayClosed() {
+    /** Returns the lowest id of an order or a request so far. */
+public long getLastRequestId() {
+return orderRequests.getLastRequestId();
+}
+
+/** Continues below {@code lastUsedId}, because an account has arrived whose earlier orders have ids down to that. */
+public void skipRequestIds(long lastUsedId) {
+orderRequests.skipRequestIds(lastUsedId);
+}
+
+public void onDayClosed() {
         sessions.startNextDay();
         orderRequests.onDayClosed(sender.getWallTimeMs());
     }

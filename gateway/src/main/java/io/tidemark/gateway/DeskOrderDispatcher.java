@@ -39,9 +39,9 @@ final class DeskOrderDispatcher {
                     engineGroup, order.orderId(), account == null ? Reason.UNKNOWN_ACCOUNT : Reason.UNKNOWN_CONTRACT);
             return;
         }
-        if (settings.getReferenceData().isRegrouping(account.index)) {
+        if (account.isReleased || settings.getReferenceData().isRegrouping(account.index)) {
             // Only a correction that has timed out can coincide with that.
-            engines.sendRefusal(engineGroup, order.orderId(), Reason.ACCOUNT_REGROUPED);
+            engines.sendRefusal(engineGroup, order.orderId(), account.isReleased ? Reason.ACCOUNT_MOVED : Reason.ACCOUNT_REGROUPED);
             return;
         }
         var request = new Request();

@@ -2,6 +2,8 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.Messages.wrapDecoder;
 
+import io.tidemark.gateway.move.MoveNotices;
+import io.tidemark.gateway.move.MovingAccounts;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.escrow.policy.OpeningAllocation;
@@ -65,7 +67,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final ClaimPoller claimPoller;
     private final ControlMessages controlMessages;
     private final RequestForwarder forwarder;
-    private final GatewayReader reader;
+    private final MovingAccounts moves;
+private final GatewayReader reader;
     private final GatewaySnapshot snapshot;
 
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
@@ -97,7 +100,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         claimPoller = new ClaimPoller(core.holder, core.accounts, path.parkedRequests, closes.claims);
         var deskDispatcher = new DeskOrderDispatcher(
                 core.settings, core.accounts, core.contracts, core.engines, path.parkedRequests);
-        var operatorChanges = new OperatorChanges(core, closes, path, cancels);
+        moves = new MovingAccounts(index, layout, core.settings, core.accounts, core.positions, closes.changes, cancels.massCancels, path.fixAcceptor, new MoveNotices(core.counters, listener), core.writer);
+var operatorChanges = new OperatorChanges(core, closes, path, cancels, moves);
         controlMessages =
                 new ControlMessages(core, closes, path, cancels, claimPoller, deskDispatcher, operatorChanges);
         var missPredictor =
@@ -114,7 +118,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 core.credit,
                 path.parkedRequests,
                 core.counters);
-        snapshot = new GatewaySnapshot(core, closes, path, cancels);
+        snapshot = new GatewaySnapshot(core, closes, path, cancels, moves);
     }
 
     public GatewayReader getView() {
@@ -199,7 +203,12 @@ public final class Gateway implements StateMachine, CommandForwarder {
         return core.deduplicator.getNextRequestId(clientId);
     }
 
-    public boolean hasFixSessions() {
+    /** Returns whether {@code account} is here, has been, or is about to be. */
+public boolean knowsAccount(int account) {
+return core.accounts.findAccount(account) != null;
+}
+
+public boolean hasFixSessions() {
         return path.fixAcceptor.hasSessions();
     }
 
@@ -308,7 +317,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancels.cancelOnDisconnect.endEntry(core.clock.getNowNs());
         cancels.oversizedOrders.endEntry(core.clock.getNowNs());
         core.relayedCancels.endEntry(core.clock.getNowNs());
-        cancels.scan.endEntry();
+        moves.endEntry();
+cancels.scan.endEntry();
         cancels.confirmations.sendProbes();
         closes.reserves.resizeScheduledReserves();
         closes.reviews.runPassBatch();

@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.move.MovingAccounts;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -11,12 +12,14 @@ final class GatewaySnapshot {
     private final CloseComponents closes;
     private final PathComponents path;
     private final CancelComponents cancels;
+private final MovingAccounts moves;
 
-    GatewaySnapshot(CoreComponents core, CloseComponents closes, PathComponents path, CancelComponents cancels) {
+    GatewaySnapshot(CoreComponents core, CloseComponents closes, PathComponents path, CancelComponents cancels, MovingAccounts moves) {
         this.core = core;
         this.closes = closes;
         this.path = path;
         this.cancels = cancels;
+this.moves = moves;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -52,6 +55,7 @@ final class GatewaySnapshot {
         core.relayedCancels.writeSnapshot(output);
         cancels.oversizedOrders.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
+moves.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -88,5 +92,6 @@ final class GatewaySnapshot {
         core.relayedCancels.readSnapshot(input);
         cancels.oversizedOrders.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
+moves.readSnapshot(input);
     }
 }

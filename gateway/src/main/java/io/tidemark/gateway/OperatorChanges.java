@@ -2,6 +2,9 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.Messages.wrapDecoder;
 
+import io.tidemark.protocol.wire.MovedPositionDecoder;
+import io.tidemark.gateway.move.MovingAccounts;
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.protocol.Messages;
@@ -39,12 +42,14 @@ final class OperatorChanges {
     private final CloseComponents closes;
     private final PathComponents path;
     private final CancelComponents cancels;
+private final MovingAccounts moves;
 
-    OperatorChanges(CoreComponents core, CloseComponents closes, PathComponents path, CancelComponents cancels) {
+    OperatorChanges(CoreComponents core, CloseComponents closes, PathComponents path, CancelComponents cancels, MovingAccounts moves) {
         this.core = core;
         this.closes = closes;
         this.path = path;
         this.cancels = cancels;
+this.moves = moves;
     }
 
     void onMessage(int sourceGroup, DirectBuffer buffer, int offset) {
@@ -78,7 +83,9 @@ final class OperatorChanges {
                 core.margins.onOperatorMark(buffer, offset);
                 reviewStaleReserves();
             }
-            case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
+            case ReleaseAccountDecoder.TEMPLATE_ID -> moves.onReleaseRequest(wrapDecoder(new ReleaseAccountDecoder(), buffer, offset));
+case MovedPositionDecoder.TEMPLATE_ID -> moves.onMovedPosition(wrapDecoder(new MovedPositionDecoder(), buffer, offset));
+case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
             case ChangeEndDecoder.TEMPLATE_ID -> {
                 long changeNumber =
                         wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber();
@@ -100,6 +107,7 @@ final class OperatorChanges {
         cancels.oversizedOrders.onUpdates(updates, core.settings.getReferenceData());
         core.accounts.applySettings();
         closes.changes.applyTerms(core.settings.getReferenceData());
+moves.onUpdates(updates, previous);
         for (ReferenceUpdate update : updates) {
             if (update instanceof ReferenceUpdate.BeginRegrouping start) {
                 cancels.massCancels.cancelBlockedOrders(

@@ -1,5 +1,7 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.fix.FixAcceptor;
 import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.gateway.cancel.EarlyRemovals;
@@ -35,7 +37,7 @@ final class PathComponents {
     final PositionExpiries expiredPositions;
 
     PathComponents(int index, CoreComponents core, CloseComponents closes, GatewayListener listener) {
-        fixAcceptor = new FixAcceptor(index, new FixLookup(core.settings, core.orders), listener::getFixConnection);
+        fixAcceptor = new FixAcceptor(index, new FixLookup(core.settings, core.accounts, core.orders), listener::getFixConnection);
         events = new EventWriter(core.contracts, core.counters, listener, fixAcceptor);
         lifecycle = new OrderLifecycle(
                 core.accounts,
@@ -68,7 +70,13 @@ final class PathComponents {
                 core.settings, core.accounts, core.positions, core.orders, closes.reserves, events);
     }
 
-    private record FixLookup(ExchangeSettings settings, OrderTable orders) implements GatewayLookup {
+    private record FixLookup(ExchangeSettings settings, AccountStates accounts, OrderTable orders) implements GatewayLookup {
+@Override
+public boolean takesOrders(int account) {
+AccountState state = accounts.findAccount(account);
+return state != null && !state.isReleased;
+}
+
         @Override
         public ReferenceData getReferenceData() {
             return settings.getReferenceData();

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.RequestFields.hasValidEnums;
 
+import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.cancel.Cancellations;
 import io.tidemark.gateway.cancel.MassCancels;
 import io.tidemark.gateway.check.LoadShedder;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestDispatcher {
     private final ExchangeSettings settings;
     private final AccountStates accounts;
+private final OrderTable orders;
     private final LoadShedder shedder;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
@@ -65,6 +67,7 @@ final class RequestDispatcher {
         deduplicator = core.deduplicator;
         settings = core.settings;
         accounts = core.accounts;
+orders = core.orders;
         shedder = path.shedder;
         parkedRequests = path.parkedRequests;
         retractedOrders = path.retractedOrders;
@@ -104,7 +107,9 @@ final class RequestDispatcher {
             case CancelOrderDecoder.TEMPLATE_ID -> {
                 AccountState account = resolveAccount(
                         Messages.wrapDecoder(cancel, buffer, offset).account(), clientId, requestId);
-                if (account != null) {
+if (account != null && account.isReleased && orders.findOrder(account.index, cancel.orderId()) == null) {
+reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
+} else if (account != null) {
                     cancellations.cancelOrder(account, cancel.orderId(), requestId);
                 }
             }
@@ -157,7 +162,9 @@ final class RequestDispatcher {
         if (account != null && !request.isReplace && retractedOrders.checkOrder(account, clientId, requestId)) {
             // The result of the mass cancel that replaces the order in the client's retransmissions.
             reportResult(clientId, requestId, Reason.UNKNOWN_CONTRACT);
-        } else if (account != null
+} else if (account != null && account.isReleased && (!request.isReplace || orders.findOrder(accountIndex, request.orderId) == null)) {
+reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
+} else if (account != null
                 && !shedder.tryShedRequest(request, account)
                 && !parkedRequests.decideOrPark(request, account)) {
             request = new Request();

@@ -1,5 +1,7 @@
 package io.tidemark.ledger;
 
+import io.tidemark.protocol.wire.AccountReleasedDecoder;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
 import io.tidemark.escrow.batch.BatchScheduler;
@@ -188,7 +190,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         transfers.setAppliedListener(recorder::addTransfer);
         settlement.expiredPositions.setFillListener(recorder::addFill);
         review = new SettlementReview(shard, marks, feedMonitor, members, settlement);
-        receiver = new ChangeReceiver(shard, marks, members, corrector, limits, settlement, monitor, termsCredits);
+        receiver = new ChangeReceiver(shard, marks, members, corrector, limits, settlement, monitor, termsCredits, confirmations);
         authority = new ChangeAuthority(
                 shard,
                 new CommandPlanner(shard.layout, shard.settings, marks::getPrice, settlement::getTradingDay),
@@ -381,7 +383,9 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 deficits.onReport(sourceGroup, Messages.wrapDecoder(new DeficitReportDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
-            case RegroupingStatusDecoder.TEMPLATE_ID ->
+            case AccountReleasedDecoder.TEMPLATE_ID -> authority.onAccountReleased(buffer, offset);
+case MovedPositionDecoder.TEMPLATE_ID -> authority.onMovedPosition(buffer, offset);
+case RegroupingStatusDecoder.TEMPLATE_ID ->
                 authority.onRegroupingStatus(Messages.wrapDecoder(new RegroupingStatusDecoder(), buffer, offset));
             case CorrectionResultDecoder.TEMPLATE_ID ->
                 authority.onCorrectionResult(

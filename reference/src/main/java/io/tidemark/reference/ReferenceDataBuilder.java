@@ -35,6 +35,7 @@ public final class ReferenceDataBuilder {
     final TradingStatus tradingStatus;
     final HedgeHistory hedgeHistory;
     final GroupChanges groupChanges;
+final GatewayChanges gatewayChanges;
     AccountTable accounts;
     int gatewayCount;
     int engineCount;
@@ -50,6 +51,7 @@ public final class ReferenceDataBuilder {
         tradingStatus = new TradingStatus();
         hedgeHistory = new HedgeHistory();
         groupChanges = new GroupChanges();
+gatewayChanges = new GatewayChanges();
     }
 
     ReferenceDataBuilder(ReferenceData source) {
@@ -61,6 +63,7 @@ public final class ReferenceDataBuilder {
         tradingStatus = source.tradingStatus.copy();
         hedgeHistory = source.hedgeHistory.copy();
         groupChanges = source.groupChanges.copy();
+gatewayChanges = source.gatewayChanges.copy();
         products.addAll(source.getProducts());
         contracts.addAll(source.getContracts());
         members.addAll(source.getMembers());

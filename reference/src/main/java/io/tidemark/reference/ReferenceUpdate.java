@@ -1,5 +1,6 @@
 package io.tidemark.reference;
 
+import io.tidemark.reference.model.Handover;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.reference.model.Contract;
@@ -123,7 +124,7 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Changes the group, once the account has no order and every shard has all of its fills. */
-    record MoveAccount(int account) implements RegroupingUpdate {
+    record ChangeGroup(int account) implements RegroupingUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {
             builder.groupChanges.moveAccount(account);
@@ -138,7 +139,15 @@ public sealed interface ReferenceUpdate {
         }
     }
 
-    /** Sets a product's margin rate, in units of 10<sup>-4</sup>. */
+    /** Moves an account to {@code gateway}, once none of its orders can trade and every shard has all of its fills. */
+record SetAccountGateway(int account, int gateway, Handover handover) implements ReferenceUpdate {
+@Override
+public void applyTo(ReferenceDataBuilder builder) {
+builder.gatewayChanges.moveAccount(account, gateway, handover);
+}
+}
+
+/** Sets a product's margin rate, in units of 10<sup>-4</sup>. */
     record SetMarginRate(String product, long marginRate) implements ReferenceUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {

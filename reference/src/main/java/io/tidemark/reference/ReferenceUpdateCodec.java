@@ -1,5 +1,6 @@
 package io.tidemark.reference;
 
+import io.tidemark.reference.model.Handover;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceUpdate.AddAccount;
 import io.tidemark.reference.ReferenceUpdate.AddContract;
@@ -53,8 +54,9 @@ final class ReferenceUpdateCodec {
     private static final int REMOVE_SPREAD = 41;
     private static final int SET_CALENDAR_CHARGE = 42;
     private static final int BEGIN_REGROUPING = 43;
-    private static final int MOVE_ACCOUNT = 44;
+    private static final int CHANGE_GROUP = 44;
     private static final int END_REGROUPING = 45;
+private static final int SET_ACCOUNT_GATEWAY = 60;
 
     private ReferenceUpdateCodec() {}
 
@@ -129,9 +131,14 @@ final class ReferenceUpdateCodec {
             output.writeInt(update.account());
             output.writeUTF(update.group());
         } else if (source instanceof ReferenceUpdate.RegroupingUpdate update) {
-            output.writeByte(update instanceof ReferenceUpdate.MoveAccount ? MOVE_ACCOUNT : END_REGROUPING);
+            output.writeByte(update instanceof ReferenceUpdate.ChangeGroup ? CHANGE_GROUP : END_REGROUPING);
             output.writeInt(update.account());
-        } else if (source instanceof ReferenceUpdate.SetSpread update) {
+        } else if (source instanceof ReferenceUpdate.SetAccountGateway update) {
+output.writeByte(SET_ACCOUNT_GATEWAY);
+output.writeInt(update.account());
+output.writeInt(update.gateway());
+update.handover().writeTo(output);
+} else if (source instanceof ReferenceUpdate.SetSpread update) {
             output.writeByte(SET_SPREAD);
             output.writeInt(update.index());
             ReferenceDataCodec.writeSpread(update.spread(), output);
@@ -176,9 +183,10 @@ final class ReferenceUpdateCodec {
             case REMOVE_SPREAD -> new ReferenceUpdate.RemoveSpread(input.readInt());
             case SET_CALENDAR_CHARGE -> new ReferenceUpdate.SetCalendarCharge(input.readUTF(), input.readLong());
             case BEGIN_REGROUPING -> new ReferenceUpdate.BeginRegrouping(input.readInt(), input.readUTF());
-            case MOVE_ACCOUNT -> new ReferenceUpdate.MoveAccount(input.readInt());
+            case CHANGE_GROUP -> new ReferenceUpdate.ChangeGroup(input.readInt());
             case END_REGROUPING -> new ReferenceUpdate.EndRegrouping(input.readInt());
-            case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
+            case SET_ACCOUNT_GATEWAY -> new ReferenceUpdate.SetAccountGateway(input.readInt(), input.readInt(), Handover.readFrom(input));
+case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };
     }

@@ -184,7 +184,7 @@ public final class OrderRequests {
         } else if (!matchesOrder(message, order) || isUnsupported) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.INVALID_FIELD);
         } else {
-            int account = findAccount(session, order.account);
+            int account = findOwnAccount(session, order.account);
             if (isReplace) {
                 Messages.wrapEncoder(replace, request.buffer, 0)
                         .orderId(order.orderId)
@@ -274,7 +274,15 @@ public final class OrderRequests {
         }
     }
 
-    public void onDayClosed(long wallTimeMs) {
+    public long getLastRequestId() {
+return lastRequestId;
+}
+
+public void skipRequestIds(long lastUsedId) {
+lastRequestId = Math.min(lastRequestId, lastUsedId);
+}
+
+public void onDayClosed(long wallTimeMs) {
         dayStartTimeUs = TimeUnit.MILLISECONDS.toMicros(wallTimeMs);
     }
 
@@ -352,16 +360,17 @@ public final class OrderRequests {
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway, or one that the user lacks. */
     private int findAccount(FixSession session, CharSequence name) {
         int account = findOwnAccount(session, name);
-        return account != ReferenceData.NOT_FOUND && lookup.getReferenceData().getAccountGateway(account) == gateway
-                ? account
+        return account != ReferenceData.NOT_FOUND && lookup.takesOrders(account) ? account
                 : ReferenceData.NOT_FOUND;
     }
 
     /** Takes a name that {@link #findAccount} has not found, and returns null unless the session's user has that account. */
     private @Nullable String describeRemoteAccount(FixSession session, CharSequence name) {
         int account = findOwnAccount(session, name);
-        return account == ReferenceData.NOT_FOUND
-                ? null
+if (account != ReferenceData.NOT_FOUND && lookup.getReferenceData().getAccountGateway(account) == gateway) {
+return "account " + name + " is moving to another gateway, which the answer to a later request names";
+}
+return account == ReferenceData.NOT_FOUND ? null
                 : "account " + name + " is on gateway-"
                         + lookup.getReferenceData().getAccountGateway(account)
                         + ", so send its requests to that gateway's FIX port";

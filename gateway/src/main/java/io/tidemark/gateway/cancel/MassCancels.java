@@ -92,7 +92,10 @@ public final class MassCancels {
                         || !settings.getUsers().hasAccount(userId, selectedAccount))) {
             return Reason.UNKNOWN_ACCOUNT;
         }
-        if (selectedContract != CancelOrders.ALL && !contracts.isKnown(selectedContract)) {
+        if (account != null && account.isReleased) {
+return Reason.ACCOUNT_MOVED;
+}
+if (selectedContract != CancelOrders.ALL && !contracts.isKnown(selectedContract)) {
             return Reason.UNKNOWN_CONTRACT;
         }
         if (member == null) {
@@ -141,7 +144,18 @@ public final class MassCancels {
         rejectParkedRequests(selection, /* userAccounts= */ null, reason);
     }
 
-    /** Returns the groups of the engines to await, or null if the {@link CancelScan} takes the selection. */
+    /** Cancels the orders of {@code releasedAccounts}, in time linear in their number. */
+public void cancelReleasedOrders(List<AccountState> releasedAccounts) {
+for (AccountState account : releasedAccounts) {
+var selection = new OrderSelection(PartyType.ACCOUNT, account.index);
+if (tryCancelAtOnce(selection, List.of(account), account.orderCount, Reason.ACCOUNT_MOVED) == null) {
+cancelInBatches(selection, Reason.ACCOUNT_MOVED, /* canSend= */ true);
+}
+}
+parkedRequests.rejectMatchingRequests(account -> account.isReleased, (account, request) -> true, Reason.ACCOUNT_MOVED);
+}
+
+/** Returns the groups of the engines to await, or null if the {@link CancelScan} takes the selection. */
     private @Nullable BitSet cancelSelection(
             OrderSelection selection, GatewayMember member, List<AccountState> candidates, int orderCount) {
         BitSet engineGroups = tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED);

@@ -131,7 +131,7 @@ public final class ParkedRequests {
         }
     }
 
-    /** Rejects the parked requests that {@code filter} selects. Only a change of its account's group rejects an order of the desk. */
+    /** Rejects the parked requests that {@code filter} selects. Only a change of its account's group or gateway rejects an order of the desk. */
     public void rejectMatchingRequests(BiPredicate<AccountState, Request> filter, Reason reason) {
         rejectMatchingRequests(account -> true, filter, reason);
     }
@@ -142,7 +142,7 @@ public final class ParkedRequests {
         for (AccountState account :
                 parkedAccounts.stream().filter(accountFilter).toList()) {
             List<Request> requests = getQueue(account).listRequests().stream()
-                    .filter(request -> !request.isFromDesk() || reason == Reason.ACCOUNT_REGROUPED)
+                    .filter(request -> !request.isFromDesk() || reason == Reason.ACCOUNT_REGROUPED || reason == Reason.ACCOUNT_MOVED)
                     .filter(request -> filter.test(account, request))
                     .toList();
             rejectAndResume(requests, account, reason);

@@ -104,7 +104,21 @@ public final class ReserveChanges {
         accounts.getAccounts().forEach(this::adoptAccount);
     }
 
-    /** Takes effect in the first entry after an upgrade. */
+    /** Confirms the last fills of an account that moves, and frees its reserve. It has no order. */
+public void releaseReserve(AccountState account) {
+claims.abandonClaim(account);
+reserves.getExits().endExit(account);
+lossHolds.reviewHold(account);
+reserves.confirmPositions(account);
+}
+
+/** Follows {@link #releaseReserve}, once the account has left. */
+public void forgetAccount(AccountState account) {
+reserves.dropReserve(account);
+account.reserve.hedgedProducts = -1;
+}
+
+/** Takes effect in the first entry after an upgrade. */
     public void adoptUpgradedReserves() {
         if (!isUpgradePending) {
             return;
@@ -142,7 +156,7 @@ public final class ReserveChanges {
     }
 
     /** The shard may have more fills of earlier epochs, whose credit it must not grant until they are confirmed. */
-    private void adoptAccount(AccountState account) {
+    public void adoptAccount(AccountState account) {
         boolean canHaveHedge = positions.canHoldBothSides(account);
         account.reserve.fencedOrderCount = canHaveHedge
                 ? (int) orders.streamOrders(account)

@@ -5,7 +5,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import org.jspecify.annotations.Nullable;
 
-/** An account whose home is this gateway. */
+/** An account whose home is this gateway, or what is left of one that has moved. */
 public final class AccountState {
     public final int index;
     public final GatewayMember member;
@@ -46,16 +46,22 @@ public final class AccountState {
 
     public final ReserveState reserve = new ReserveState();
 
-    /** Whether a kill switch of the account, its member or its group is engaged, or its group is changing. */
+    /** Whether a kill switch of the account, its member or its group is engaged, its group is changing, or it is released. */
     public boolean isBlocked;
 
     boolean isOnlyRegrouping;
+
+/** Whether the account is leaving, has left or is expected. Only a request for one of its live orders has an event then. */
+public boolean isReleased;
+
+/** Whether another gateway is its home. It has orders and positions only if it was moved while this gateway was lost. */
+public boolean isAbsent;
 
     /** Null unless a request of the account waits for credit or a lease. */
     public @Nullable ParkedQueue queue;
 
     /** The highest order id at the latest settlement, or 0 once the ids have started again. */
-    long previousDayOrderId;
+    public long previousDayOrderId;
 
     AccountState(int index, GatewayMember member) {
         this.index = index;
@@ -65,7 +71,10 @@ public final class AccountState {
 
     /** Is valid only if {@link #isBlocked}. */
     public Reason getBlockReason() {
-        return isOnlyRegrouping ? Reason.ACCOUNT_REGROUPED : Reason.KILL_SWITCH;
+        if (isReleased) {
+return Reason.ACCOUNT_MOVED;
+}
+return isOnlyRegrouping ? Reason.ACCOUNT_REGROUPED : Reason.KILL_SWITCH;
     }
 
     /** Returns the id that a new order must exceed. An undecided order uses up its id until it is rejected. */

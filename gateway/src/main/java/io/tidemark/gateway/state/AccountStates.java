@@ -1,5 +1,8 @@
 package io.tidemark.gateway.state;
 
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Snapshots;
@@ -17,7 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The accounts whose home is this gateway, and their members. */
+/** The accounts whose home is this gateway, and their members. One that leaves keeps its entry, as an {@linkplain AccountState#isAbsent absent} one. */
 public final class AccountStates {
     private final int gateway;
     private final GroupLayout layout;
@@ -74,7 +77,11 @@ public final class AccountStates {
         return members.values();
     }
 
-    public LimitSlices getLimitSlices() {
+    public int getGateway() {
+return gateway;
+}
+
+public LimitSlices getLimitSlices() {
         return limits;
     }
 
@@ -94,20 +101,32 @@ public final class AccountStates {
         }
         for (int account = knownCount; account < accountsByIndex.length; account++) {
             if (referenceData.getAccountGateway(account) == gateway) {
-                addAccount(account, referenceData.getAccountMember(account), referenceData.getAccountGroup(account));
+                addAccount(account);
             }
         }
         for (AccountState account : accounts) {
             boolean hasKillSwitch = settings.isBlocked(account.index);
             account.isOnlyRegrouping = !hasKillSwitch && referenceData.isRegrouping(account.index);
-            account.isBlocked = hasKillSwitch || account.isOnlyRegrouping;
+            account.isBlocked = hasKillSwitch || account.isOnlyRegrouping || account.isReleased;
+account.isAbsent = referenceData.getAccountGateway(account.index) != gateway;
             if (account.group != referenceData.getAccountGroup(account.index)) {
                 setGroup(account, referenceData.getAccountGroup(account.index));
             }
         }
     }
 
-    public void writeSnapshot(DataOutput output) throws IOException {
+    /** Blocks {@code index}, which is in range, and adds it if it is of another gateway. */
+public AccountState releaseAccount(int index) {
+AccountState account = accountsByIndex[index] == null ? addAccount(index) : accountsByIndex[index];
+account.isReleased = true;
+account.isBlocked = true;
+return account;
+}
+
+public void writeSnapshot(DataOutput output) throws IOException {
+var releasedAccounts = new BitSet();
+accounts.forEach(account -> releasedAccounts.set(account.index, account.isReleased));
+Snapshots.writeBits(output, releasedAccounts);
         for (AccountState account : accounts) {
             output.writeLong(account.lastSequence);
             output.writeLong(account.lastOrderId);
@@ -139,6 +158,15 @@ public final class AccountStates {
 
     public void readSnapshot(DataInput input) throws IOException {
         applySettings();
+var releasedAccounts = new BitSet();
+Snapshots.readBits(input, releasedAccounts);
+releasedAccounts.stream().forEach(this::releaseAccount);
+for (int index = 0; index < accountsByIndex.length; index++) {
+if (accountsByIndex[index] == null && settings.getReferenceData().getAccountGateway(index) == gateway) {
+addAccount(index);
+}
+}
+applySettings();
         for (AccountState account : accounts) {
             account.lastSequence = input.readLong();
             account.lastOrderId = input.readLong();
@@ -159,15 +187,21 @@ public final class AccountStates {
                 group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
     }
 
-    private void addAccount(int index, int memberIndex, int group) {
-        GatewayMember member = members.computeIfAbsent(
-                memberIndex,
+    private AccountState addAccount(int index) {
+ReferenceData referenceData = settings.getReferenceData();
+GatewayMember member = members.computeIfAbsent(referenceData.getAccountMember(index),
                 owner -> new GatewayMember(
                         owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
         AccountState account = new AccountState(index, member);
-        setGroup(account, group);
-        accountsByIndex[index] = account;
-        accounts.add(account);
-        member.accounts.add(account);
-    }
+        setGroup(account, referenceData.getAccountGroup(index));
+account.isAbsent = referenceData.getAccountGateway(index) != gateway;
+accountsByIndex[index] = account;
+insertAccount(accounts, account);
+insertAccount(member.accounts, account);
+return account;
+}
+
+private static void insertAccount(List<AccountState> sortedAccounts, AccountState account) {
+sortedAccounts.add(-1 - Collections.binarySearch(sortedAccounts, account, Comparator.comparingInt(other -> other.index)), account);
+}
 }

@@ -103,7 +103,13 @@ public final class Positions {
         checkReservation(account, orderedLots.findRow(account.index, contract), contract, isLong);
     }
 
-    /** Writes each side with lots, ordered by account, contract and side. */
+    /** Replaces the held lots of an account without orders by those that it has in {@code source}. */
+public void replaceLots(AccountState account, PositionStore source) {
+heldLots.copyAccount(source, account.index, account.index);
+initializeAccount(account);
+}
+
+/** Writes each side with lots, ordered by account, contract and side. */
     public void writeSnapshot(DataOutput output) throws IOException {
         int sideCount = 0;
         for (AccountState account : accounts.getAccounts()) {
@@ -155,7 +161,10 @@ public final class Positions {
     }
 
     private void initializeAccounts() {
-        for (AccountState account : accounts.getAccounts()) {
+accounts.getAccounts().forEach(this::initializeAccount);
+}
+
+private void initializeAccount(AccountState account) {
             heldLots.reserveCapacity(account.index, heldLots.getEntryCount(account.index) + SPARE_ENTRY_COUNT);
             heldLots.setCost(account.index, 0);
             account.longLots = 0;
@@ -163,8 +172,7 @@ public final class Positions {
             for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {
                 account.longLots += heldLots.getEntryLongLots(account.index, entry);
                 account.shortLots += heldLots.getEntryShortLots(account.index, entry);
-            }
-        }
+}
     }
 
     private static void writeSide(DataOutput output, AccountState account, int contractAndSide, long lots)

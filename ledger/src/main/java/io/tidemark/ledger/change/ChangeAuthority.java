@@ -1,5 +1,13 @@
 package io.tidemark.ledger.change;
 
+import io.tidemark.protocol.wire.AccountReleasedDecoder;
+import org.agrona.DirectBuffer;
+import java.util.stream.IntStream;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
+import java.util.Optional;
+import io.tidemark.protocol.wire.PositionCorrectionDecoder;
+import io.tidemark.control.PositionPlanner;
 import io.tidemark.control.ChangePlan;
 import io.tidemark.control.ChangeSubjects;
 import io.tidemark.control.CommandAssembler;
@@ -70,6 +78,7 @@ public final class ChangeAuthority {
     private final RecentDecisions decisions = new RecentDecisions();
     private final PositionCorrections corrections;
     private final Regroupings regroupings;
+private final AccountMoves moves;
     private long changeCount;
     private @Nullable ProbedSettlement probedSettlement;
 
@@ -92,6 +101,7 @@ public final class ChangeAuthority {
         this.leases = leases;
         corrections = new PositionCorrections(shard);
         regroupings = new Regroupings(shard, leases);
+moves = new AccountMoves(shard, leases, regroupings, changeLog);
     }
 
     public void onCommand(LoggedCommandDecoder command) {
@@ -114,6 +124,10 @@ public final class ChangeAuthority {
         }
         String description = planner.describeCommand(request.command());
         changeLog.addCommand(command, description);
+if (request.command() instanceof Command.MoveCommand move) {
+startMove(command, move);
+return;
+}
         ChangePlan plan = planOrReject(request.key(), () -> {
             ChangePlan validPlan = command.getPlan(planner, shard.getReferenceData());
             decisions.checkIsLatest(command, shard.getReferenceData(), shard.getNowNs());
@@ -134,7 +148,40 @@ public final class ChangeAuthority {
         }
     }
 
-    public void onBoundRequest(PriceBoundDecoder request) {
+    /** A settlement removes expired positions at the shards and the gateways at different times, so it excludes a move. */
+private void startMove(ParsedCommand command, Command.MoveCommand move) {
+String key = command.request.key();
+try {
+decisions.checkIsLatest(command, shard.getReferenceData(), shard.getNowNs());
+if (isSettling()) {
+throw new InvalidInputException("a settlement is in progress");
+}
+moves.startMove(key, move, this::checkIsNotCorrected);
+decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
+} catch (InvalidInputException error) {
+changeLog.finishCommand(key, Change.Status.REJECTED, String.valueOf(error.getMessage()));
+}
+}
+
+/** Any shard passes a gateway's response on to shard 0. */
+public void onAccountReleased(DirectBuffer buffer, int offset) {
+if (shard.index == LedgerRequest.AUTHORITY_SHARD) {
+moves.onReleased(Messages.wrapDecoder(new AccountReleasedDecoder(), buffer, offset));
+} else {
+forwardMessage(shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD), buffer, offset);
+}
+}
+
+public void onMovedPosition(DirectBuffer buffer, int offset) {
+int account = Messages.wrapDecoder(new MovedPositionDecoder(), buffer, offset).account();
+forwardMessage(shard.getReferenceData().getAccountGateway(account), buffer, offset);
+}
+
+private void forwardMessage(int group, DirectBuffer buffer, int offset) {
+shard.outbox.send(group, buffer, offset, Messages.getFixedLength(buffer, offset));
+}
+
+public void onBoundRequest(PriceBoundDecoder request) {
         ChangePlan plan = planner.planBound(request.contract(), request.price());
         var rollout = new Rollout(++changeCount, NO_KEY, plan, shard.getReferenceData());
         rolloutsByNumber.put(rollout.changeNumber, rollout);
@@ -162,10 +209,12 @@ public final class ChangeAuthority {
 
     public void onRegroupingStatus(RegroupingStatusDecoder status) {
         regroupings.onStatus(status);
+moves.onProbeStatus(status);
     }
 
     public void advanceRollouts() {
         regroupings.advanceRegroupings((key, update) -> startRollout(key, planner.planRegroupingStep(update)));
+moves.advanceMoves((key, updates) -> startRollout(key, planner.planMove(updates)));
         if (probedSettlement != null) {
             checkProbe(probedSettlement);
         }
@@ -189,7 +238,10 @@ public final class ChangeAuthority {
                 ReferenceUpdate.RegroupingUpdate step = rollout.subjects.findRegrouping();
                 if (rollout.plan.kind() != ChangePlan.Kind.PRICE_BOUND
                         && (step == null || !regroupings.tryContinue(rollout.key, step))) {
-                    changeLog.completeCommand(rollout.key, rollout.describeOutcome(shard.layout, deficits));
+                    String outcome = rollout.describeOutcome(shard.layout, deficits);
+if (!moves.tryComplete(rollout.key, outcome)) {
+changeLog.completeCommand(rollout.key, outcome);
+}
                 }
                 rollouts.remove();
                 // A lost gateway has the terms and the spreads in its channel, but cannot announce them.
@@ -212,7 +264,9 @@ public final class ChangeAuthority {
         return rolloutsByNumber.values().stream()
                 .filter(rollout -> rollout.key.equals(change.key()))
                 .findFirst()
-                .map(rollout -> change.withStatus(change.status(), rollout.describeProgress(shard.layout)))
+                .map(rollout -> rollout.describeProgress(shard.layout))
+.or(() -> Optional.ofNullable(moves.describeProgress(change.key())))
+.map(progress -> change.withStatus(change.status(), progress))
                 .orElseGet(() -> change.withStatus(change.status(), regroupings.describeProgress(change.key())));
     }
 
@@ -222,12 +276,12 @@ public final class ChangeAuthority {
 
     public long getNextDeadlineNs() {
         return Math.min(
-                regroupings.getNextDeadlineNs(),
+                Math.min(regroupings.getNextDeadlineNs(), moves.getNextDeadlineNs()),
                 probedSettlement == null ? StateMachine.NO_DEADLINE : probedSettlement.deadlineNs());
     }
 
     public int getRolloutCount() {
-        return rolloutsByNumber.size() + regroupings.getCount();
+        return rolloutsByNumber.size() + regroupings.getCount() + moves.getCount();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -241,6 +295,7 @@ public final class ChangeAuthority {
         Snapshots.writeEach(output, rolloutsByNumber.values(), rollout -> rollout.writeSnapshot(output));
         corrections.writeSnapshot(output);
         regroupings.writeSnapshot(output);
+moves.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -256,6 +311,7 @@ public final class ChangeAuthority {
         });
         corrections.readSnapshot(input);
         regroupings.readSnapshot(input);
+moves.readSnapshot(input);
     }
 
     /**
@@ -352,9 +408,10 @@ public final class ChangeAuthority {
     private void checkConflicts(ChangePlan plan, @Nullable String senderMember) {
         ChangePlan.Kind kind = plan.kind();
         var subjects = new ChangeSubjects(plan, shard.getReferenceData());
-        boolean isSettling = probedSettlement != null
-                || streamRollouts(ChangePlan.Kind.SETTLEMENT).findAny().isPresent();
-        if (isSettling
+        if (kind == ChangePlan.Kind.SETTLEMENT && moves.hasMoves()) {
+throw new InvalidInputException("a move of accounts is in progress");
+}
+if (isSettling()
                 && (kind == ChangePlan.Kind.SETTLEMENT
                         || kind == ChangePlan.Kind.MARK
                         || kind == ChangePlan.Kind.GAIN_RELEASE
@@ -364,12 +421,13 @@ public final class ChangeAuthority {
         }
         if (kind == ChangePlan.Kind.POSITION) {
             corrections.checkPlan(plan);
+PositionCorrectionDecoder correction = PositionPlanner.decodePlan(plan);
+IntStream.of(correction.buyer(), correction.seller()).forEach(moves::checkIsNotMoving);
         }
         ReferenceUpdate.RegroupingUpdate regrouping = subjects.findRegrouping();
         if (regrouping != null) {
-            corrections.checkRegrouping(
-                    regrouping.account(),
-                    streamRollouts(ChangePlan.Kind.POSITION).map(rollout -> rollout.plan));
+            checkIsNotCorrected(regrouping.account());
+moves.checkIsNotMoving(regrouping.account());
         }
 
         int maxCount = senderMember == null ? MAX_ROLLOUT_COUNT : MAX_MEMBER_ROLLOUT_COUNT;
@@ -383,7 +441,15 @@ public final class ChangeAuthority {
         }
     }
 
-    private Stream<Rollout> streamRollouts(ChangePlan.Kind kind) {
+    private boolean isSettling() {
+return probedSettlement != null || streamRollouts(ChangePlan.Kind.SETTLEMENT).findAny().isPresent();
+}
+
+private void checkIsNotCorrected(int account) {
+corrections.checkIsNotCorrected(account, streamRollouts(ChangePlan.Kind.POSITION).map(rollout -> rollout.plan));
+}
+
+private Stream<Rollout> streamRollouts(ChangePlan.Kind kind) {
         return rolloutsByNumber.values().stream().filter(rollout -> rollout.plan.kind() == kind);
     }
 }

@@ -1,5 +1,8 @@
 package io.tidemark.ledger.change;
 
+import io.tidemark.ledger.funds.Confirmations;
+import io.tidemark.protocol.wire.MovedPositionEncoder;
+import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.ledger.funds.FundsMonitor;
 import io.tidemark.ledger.limits.ExceededLimits;
 import io.tidemark.ledger.limits.PositionLimits;
@@ -61,6 +64,7 @@ public final class ChangeReceiver {
     private final Settlement settlement;
     private final FundsMonitor monitor;
     private final TermsCredits termsCredits;
+private final Confirmations confirmations;
     private final List<PendingChange> pendingChanges = new ArrayList<>();
 
     /** The limits that the messages since the last {@code ChangeEnd} have changed. */
@@ -74,7 +78,8 @@ public final class ChangeReceiver {
             PositionLimits limits,
             Settlement settlement,
             FundsMonitor monitor,
-            TermsCredits termsCredits) {
+            TermsCredits termsCredits, Confirmations confirmations) {
+this.confirmations = confirmations;
         this.monitor = monitor;
         this.termsCredits = termsCredits;
         this.shard = shard;
@@ -198,16 +203,36 @@ public final class ChangeReceiver {
             changedResources.addAll(limits.applyDefault(defaultLimit));
         } else if (update instanceof ReferenceUpdate.SetLimitOverride override) {
             changedResources.addAll(limits.applyOverride(override));
-        } else if (update instanceof ReferenceUpdate.MoveAccount move) {
+        } else if (update instanceof ReferenceUpdate.ChangeGroup move) {
             limits.moveHeldLots(
                     move.account(), previousData.getAccountGroup(move.account()), members.getAccountPositions());
-        } else if (update instanceof ReferenceUpdate.EndRegrouping end) {
+        } else if (update instanceof ReferenceUpdate.SetAccountGateway move) {
+onAccountMoved(move.account(), previousData.getAccountGateway(move.account()));
+} else if (update instanceof ReferenceUpdate.EndRegrouping end) {
             changedResources.addAll(
                     limits.recallExceededLimits(shard.getReferenceData().getAccountGroup(end.account())));
         }
     }
 
-    private void onProbe(RegroupingProbeDecoder probe) {
+    private void onAccountMoved(int account, int sourceGateway) {
+LedgerMember member = members.findMember(shard.getReferenceData().getAccountMember(account));
+if (member == null) {
+return;
+}
+confirmations.onAccountMoved(member, account, sourceGateway);
+PositionStore positions = members.getAccountPositions();
+for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+shard.writer.send(
+shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD),
+shard.writer.begin(new MovedPositionEncoder())
+.longLots(positions.getEntryLongLots(account, entry))
+.shortLots(positions.getEntryShortLots(account, entry))
+.account(account)
+.contract(positions.getEntryContract(account, entry)));
+}
+}
+
+private void onProbe(RegroupingProbeDecoder probe) {
         if (probe.forward() == Flag.TRUE) {
             RegroupingProbes.forwardProbe(probe, /* isBusy= */ false, shard.layout, shard.writer);
         } else {

@@ -43,8 +43,8 @@ final class PositionCorrections {
         }
     }
 
-    /** A correction relies on the groups that its accounts had at its start, so it excludes a change of them. */
-    void checkRegrouping(int account, Stream<ChangePlan> runningPlans) {
+    /** A correction relies on the groups and gateways that its accounts had at its start, so it excludes a change of them. */
+    void checkIsNotCorrected(int account, Stream<ChangePlan> runningPlans) {
         checkIsNotRegrouping(account);
         if (runningPlans
                 .map(PositionPlanner::decodePlan)

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * <ol>
  *   <li>{@code BeginRegrouping} stops the account's orders. Its gateway is probed until they have ended, and then the engines until they
  *       hold no reservation. Their probes reach every shard behind the account's last fill.
- *   <li>With {@code MoveAccount}, the member's shard sends the held lots to the shards of the groups. A probe follows them.
+ *   <li>With {@code ChangeGroup}, the member's shard sends the held lots to the shards of the groups. A probe follows them.
  *   <li>{@code EndRegrouping} cancels the orders that exceed the new group's limits, and lets the account trade.
  * </ol>
  */
@@ -116,7 +116,7 @@ final class Regroupings {
             starter.accept(
                     key,
                     regrouping.step == Step.FILLS
-                            ? new ReferenceUpdate.MoveAccount(regrouping.account)
+                            ? new ReferenceUpdate.ChangeGroup(regrouping.account)
                             : new ReferenceUpdate.EndRegrouping(regrouping.account));
         });
     }
@@ -194,16 +194,20 @@ final class Regroupings {
             case LOTS ->
                 new int[] {layout.getShardGroup(layout.getOwnerShard(data.getAccountMember(regrouping.account)))};
         };
-        regrouping.probeNumber = ++probeCount;
+        regrouping.probeNumber = sendProbe(regrouping.account, receivers);
         regrouping.awaitedCount = regrouping.step == Step.ORDERS ? 1 : receivers.length * layout.shardCount();
         regrouping.isBusy = false;
         regrouping.probeTimeNs = StateMachine.NO_DEADLINE;
-        RegroupingProbeEncoder probe = shard.writer
+}
+
+/** Returns the number of the probe. */
+long sendProbe(int account, int[] receivers) {
+RegroupingProbeEncoder probe = shard.writer
                 .begin(new RegroupingProbeEncoder())
-                .probeNumber(regrouping.probeNumber)
-                .account(regrouping.account)
+                .probeNumber(++probeCount).account(account)
                 .forward(Flag.TRUE)
                 .busy(Flag.FALSE);
         IntStream.of(receivers).forEach(group -> shard.writer.send(group, probe));
+return probeCount;
     }
 }

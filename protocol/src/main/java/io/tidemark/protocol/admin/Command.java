@@ -158,6 +158,19 @@ public sealed interface Command {
      */
     record SetGroup(String account, @Nullable String group) implements Command {}
 
+    /**
+     * Moves accounts to another gateway. Their live orders are cancelled. From a lost gateway, it waits for the fence. It is
+     * refused during a settlement, and refuses one.
+     */
+    sealed interface MoveCommand extends Command {
+        int gateway();
+    }
+
+    record MoveAccount(String account, int gateway) implements MoveCommand {}
+
+    /** Moves all accounts of {@code sourceGateway}. */
+    record MoveAllAccounts(int sourceGateway, int gateway) implements MoveCommand {}
+
     /** Adds a member without funds. {@code tokenHash} is the SHA-256 of its token in lower-case hexadecimal. */
     record AddMember(String member, String tokenHash) implements Command {}
 

@@ -29,12 +29,12 @@ final class OrderChecker implements BatchIntake.RequestChecker {
             ReplaceOrderDecoder.reduceOnlyEncodingOffset(),
             ReplaceOrderDecoder.reduceOnlySinceVersion());
 
-    private final RoleService service;
+    private final GatewayService service;
     private final Identity identity;
     private final NewOrderDecoder newOrder = new NewOrderDecoder();
     private final MassCancelDecoder massCancel = new MassCancelDecoder();
 
-    OrderChecker(RoleService service, Identity identity) {
+    OrderChecker(GatewayService service, Identity identity) {
         this.service = service;
         this.identity = identity;
     }
@@ -70,9 +70,7 @@ final class OrderChecker implements BatchIntake.RequestChecker {
     private Reason checkAccount(UnsafeBuffer buffer, int accountOffset) {
         int account = buffer.getInt(accountOffset, LITTLE_ENDIAN);
         ReferenceData referenceData = service.getReferenceData();
-        boolean isOwnAccount = account >= 0
-                && account < referenceData.getAccountCount()
-                && referenceData.getAccountGateway(account) == service.getGroup()
+        boolean isOwnAccount = service.getGateway().knowsAccount(account)
                 && identity.includesMember(referenceData.getAccountMember(account))
                 && identity.includesAccount(account);
         return isOwnAccount ? Reason.NONE : refuseRequest(buffer, accountOffset, Reason.UNKNOWN_ACCOUNT);

@@ -43,6 +43,7 @@ class AuthorizationTest {
             operator | SetMaxOrderQuantity, SetHalt, SetPriceLimits, AddListings, AddMember, AddAccounts, SetKillSwitch
             operator | SetCloseExemption, ReleaseGains, Settle, SetSpread, RemoveSpread, SetCalendarCharge
             operator | Liquidate, EnterTrade, TransferPosition, BustTrade, SetGroup
+            operator | MoveAccount, MoveAllAccounts
             nobody | ImportUsers
             """);
 

@@ -60,6 +60,7 @@ class RouteAuthorizationTest {
             operator | POST /listings, POST /price-limits, POST /settlements, POST /settlements/dry-run
             operator | PUT /spreads, POST /spread-removals, PUT /products/{product}/calendar-charge
             operator | POST /accounts/{account}/liquidations, POST /trade-busts, POST /trades, POST /position-transfers, PUT /accounts/{account}/group
+            operator | PUT /accounts/{account}/gateway, POST /account-moves
             """);
 
     private final Router router = new Router(token -> Optional.ofNullable(TestUsers.USERS_BY_NAME.get(token)));

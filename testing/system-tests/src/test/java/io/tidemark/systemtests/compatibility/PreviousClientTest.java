@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PreviousClientTest {
     /** A node replaces these for that client, which {@link ClientProgramV040} checks. */
     private static final Set<String> CORRECTION_REASONS =
-            Set.of("LIQUIDATION", "TRADE_BUSTED", "TRADE_ENTERED", "POSITION_TRANSFERRED", "ACCOUNT_REGROUPED");
+            Set.of("LIQUIDATION", "TRADE_BUSTED", "TRADE_ENTERED", "POSITION_TRANSFERRED", "ACCOUNT_REGROUPED", "ACCOUNT_MOVED");
 
     @Test
     void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Throwable {

@@ -2,6 +2,7 @@ package io.tidemark.frozen.v040.gateway;
 
 import static io.tidemark.upgrade.reflect.PrivateFields.getField;
 
+import java.util.BitSet;
 import io.tidemark.frozen.v040.escrow.Holder;
 import io.tidemark.frozen.v040.escrow.HolderSection;
 import io.tidemark.frozen.v040.gateway.fix.FixAcceptor;
@@ -32,7 +33,8 @@ public final class GatewayImporter {
         PricesSection.writeProbes(getField(gateway, "markProbes", MarkProbes.class), output);
         ReserveSections.writeCreditCheck(gateway, output);
         PricesSection.writeContracts(getField(gateway, "contracts", Contracts.class), output);
-        getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
+        Snapshots.writeBits(output, /* releasedAccounts */ new BitSet());
+getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
         ReserveSections.writeOrders(gateway, output);
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
         getField(gateway, "positions", Positions.class).writeSnapshot(output);
@@ -52,5 +54,8 @@ public final class GatewayImporter {
         OrderSections.writeRelayedCancels(gateway, output);
         OrderSections.writeOversizedOrders(output);
         output.writeInt(/* restartableAccountCount */ 0);
+output.writeInt(/* releaseRequests */ 0);
+Snapshots.writeBits(output, /* unclearedAccounts */ new BitSet());
+output.writeInt(/* arrivingLots */ 0);
     }
 }

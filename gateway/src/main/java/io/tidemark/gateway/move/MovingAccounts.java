@@ -1,0 +1,216 @@
+package io.tidemark.gateway.move;
+
+import io.tidemark.protocol.wire.AccountReleasedEncoder;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.AccountStates;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.io.DataInput;
+import java.io.DataOutput;
+import io.tidemark.reference.settings.ExchangeSettings;
+import io.tidemark.fix.FixAcceptor;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.reference.model.Handover;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import io.tidemark.protocol.base.Invariant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.tidemark.gateway.cancel.MassCancels;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.gateway.state.Positions;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
+import io.tidemark.gateway.close.ReserveChanges;
+import io.tidemark.protocol.base.Snapshots;
+
+
+/**
+ * Releases the accounts that shard 0 moves, and activates those that arrive. A gateway that was lost during a move still has the account's
+ * fenced orders when it returns. It ends them as usual, and only then forgets the account.
+ */
+public final class MovingAccounts {
+    private record ReleaseRequest(long moveNumber, int account) {}
+
+    private record ArrivingLots(int account, int contract, long longLots, long shortLots) {}
+
+    private final int gateway;
+    private final GroupLayout layout;
+    private final ExchangeSettings settings;
+    private final AccountStates accounts;
+    private final Positions positions;
+    private final ReserveChanges reserves;
+    private final MassCancels massCancels;
+    private final FixAcceptor fixAcceptor;
+    private final MoveNotices notices;
+    private final MessageWriter writer;
+
+    /** Those without a response. An account's addition can follow its request. */
+    private final List<ReleaseRequest> requests = new ArrayList<>();
+
+    /** The absent accounts that still have orders or positions. */
+    private final BitSet unclearedAccounts = new BitSet();
+
+    private final List<ArrivingLots> arrivingLots = new ArrayList<>();
+
+    /** The accounts that this entry has blocked. */
+    private final List<AccountState> blockedAccounts = new ArrayList<>();
+
+    public MovingAccounts(
+            int gateway,
+            GroupLayout layout,
+            ExchangeSettings settings,
+            AccountStates accounts,
+            Positions positions,
+            ReserveChanges reserves,
+            MassCancels massCancels,
+            FixAcceptor fixAcceptor,
+            MoveNotices notices,
+            MessageWriter writer) {
+        this.gateway = gateway;
+        this.layout = layout;
+        this.settings = settings;
+        this.accounts = accounts;
+        this.positions = positions;
+        this.reserves = reserves;
+        this.massCancels = massCancels;
+        this.fixAcceptor = fixAcceptor;
+        this.notices = notices;
+        this.writer = writer;
+    }
+
+    public void onReleaseRequest(ReleaseAccountDecoder message) {
+        requests.add(new ReleaseRequest(message.moveNumber(), message.account()));
+        blockAccount(message.account());
+    }
+
+    public void onMovedPosition(MovedPositionDecoder message) {
+        arrivingLots.add(new ArrivingLots(message.account(), message.contract(), message.longLots(), message.shortLots()));
+    }
+
+    /** Follows every change of the reference data, which the accounts have applied. */
+    public void onUpdates(List<ReferenceUpdate> updates, ReferenceData previous) {
+        requests.forEach(request -> blockAccount(request.account()));
+        var arrivals = new LinkedHashMap<Integer, Handover>();
+        for (ReferenceUpdate update : updates) {
+            if (update instanceof ReferenceUpdate.SetAccountGateway move && move.gateway() == gateway) {
+                arrivals.put(move.account(), move.handover());
+            } else if (update instanceof ReferenceUpdate.SetAccountGateway move
+                    && previous.getAccountGateway(move.account()) == gateway) {
+                unclearedAccounts.set(move.account());
+            }
+        }
+        if (!arrivals.isEmpty()) {
+            activateAccounts(arrivals, previous);
+        }
+    }
+
+    /** Must precede the holder's end of the entry. */
+    public void endEntry() {
+        if (!blockedAccounts.isEmpty()) {
+            massCancels.cancelReleasedOrders(blockedAccounts);
+            blockedAccounts.clear();
+        }
+        for (int index = unclearedAccounts.nextSetBit(0); index >= 0; index = unclearedAccounts.nextSetBit(index + 1)) {
+            tryClearAccount(accounts.getAccount(index));
+        }
+        if (!requests.isEmpty()) {
+            requests.removeIf(this::tryRespond);
+        }
+    }
+
+    public void writeSnapshot(DataOutput output) throws IOException {
+        Snapshots.writeEach(output, requests, request -> {
+            output.writeLong(request.moveNumber());
+            output.writeInt(request.account());
+        });
+        Snapshots.writeBits(output, unclearedAccounts);
+        Snapshots.writeEach(output, arrivingLots, lots -> {
+            output.writeInt(lots.account());
+            output.writeInt(lots.contract());
+            Snapshots.writeLongs(output, lots.longLots(), lots.shortLots());
+        });
+    }
+
+    public void readSnapshot(DataInput input) throws IOException {
+        Snapshots.readEach(input, () -> requests.add(new ReleaseRequest(input.readLong(), input.readInt())));
+        Snapshots.readBits(input, unclearedAccounts);
+        Snapshots.readEach(
+                input,
+                () -> arrivingLots.add(new ArrivingLots(input.readInt(), input.readInt(), input.readLong(), input.readLong())));
+    }
+
+    private void blockAccount(int index) {
+        AccountState account = accounts.findAccount(index);
+        if (accounts.isInRange(index) && (account == null || !account.isReleased)) {
+            blockedAccounts.add(accounts.releaseAccount(index));
+        }
+    }
+
+    private void tryClearAccount(AccountState account) {
+        if (account.orderCount == 0) {
+            reserves.releaseReserve(account);
+            reserves.forgetAccount(account);
+            positions.replaceLots(account, new PositionStore());
+            unclearedAccounts.clear(account.index);
+        }
+    }
+
+    private boolean tryRespond(ReleaseRequest request) {
+        AccountState account = accounts.findAccount(request.account());
+        if (account == null || account.orderCount > 0 || hasExpiredLots(account)) {
+            return false;
+        }
+        if (!account.isAbsent) {
+            reserves.releaseReserve(account);
+            notices.emitDeparture(account);
+        }
+        writer.send(
+                layout.getShardGroup(account.member.shard),
+                writer.begin(new AccountReleasedEncoder())
+                        .moveNumber(request.moveNumber())
+                        .eventPosition(notices.getEventPosition())
+                        .lastSequence(account.lastSequence)
+                        .lastOrderId(account.lastOrderId)
+                        .previousDayOrderId(account.previousDayOrderId)
+                        .lastFixId(fixAcceptor.getLastRequestId())
+                        .account(account.index)
+                        .group(gateway));
+        return true;
+    }
+
+    /** The events of their removal are still due. */
+    private boolean hasExpiredLots(AccountState account) {
+        PositionStore lots = positions.getHeldLots();
+        return IntStream.range(0, lots.getEntryCount(account.index))
+                .anyMatch(entry -> settings.getReferenceData().isExpired(lots.getEntryContract(account.index, entry)));
+    }
+
+    private void activateAccounts(Map<Integer, Handover> arrivals, ReferenceData previous) {
+        var lots = new PositionStore();
+        arrivingLots.forEach(row -> lots.setLots(row.account(), row.contract(), row.longLots(), row.shortLots()));
+        arrivingLots.removeIf(row -> arrivals.containsKey(row.account()));
+        arrivals.forEach((index, handover) -> {
+            AccountState account = accounts.getAccount(index);
+            Invariant.check(!unclearedAccounts.get(index), "an account arrives after its earlier stay has ended", index);
+            account.isReleased = false;
+            account.lastSequence = handover.lastSequence();
+            account.lastOrderId = handover.lastOrderId();
+            account.previousDayOrderId = handover.previousDayOrderId();
+            fixAcceptor.skipRequestIds(handover.lastFixId());
+            positions.replaceLots(account, lots);
+            notices.emitArrival(
+                    account,
+                    lots,
+                    previous.getAccountGateway(index),
+                    handover.sourcePosition(),
+                    settings.getReferenceData().getMoveCount(index));
+            reserves.adoptAccount(account);
+        });
+        accounts.applySettings();
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidemark.server.api;
+
+import io.tidemark.server.api.call.ApiCall;
+import io.tidemark.protocol.admin.Command;
+import java.io.IOException;
+import io.tidemark.server.http.Response;
+
+
+/** The operations that move accounts to another gateway. The record is their body, which JSON parsing needs to be public. */
+public final class MoveRoutes {
+    public record GatewayBody(int gateway) {}
+
+    private MoveRoutes() {}
+
+    static void addRoutes(ApiRouter api) {
+        api.addChange("PUT", "/accounts/{account}/gateway", MoveRoutes::moveAccount);
+        api.addChange("POST", "/account-moves", MoveRoutes::moveAllAccounts);
+    }
+
+    private static Response moveAccount(ApiCall call) throws IOException {
+        int gateway = call.readBody(GatewayBody.class).gateway();
+        return ChangeRoutes.executeCommand(call, new Command.MoveAccount(call.getPathParameter("account"), gateway));
+    }
+
+    private static Response moveAllAccounts(ApiCall call) throws IOException {
+        return ChangeRoutes.executeCommand(call, call.readBody(Command.MoveAllAccounts.class));
+    }
+}
