@@ -1,5 +1,9 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.client.core.CoreListener;
@@ -69,6 +73,11 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final ClientCore core;
     private final GatewayMonitor monitor;
     private final ContractWatcher contractWatcher;
+private final MoveFollower moves;
+
+/** By gateway, a position that the resume point lacks, because an event before it waits for another gateway. */
+private final Map<Integer, Long> heldPositions = new HashMap<>();
+
     private int subscribedGatewayCount;
     private Set<Integer> awaitedGateways = Set.of();
     private volatile boolean isClosed;
@@ -96,6 +105,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
         progress = new EventProgress(options.resumePoint());
+moves = new MoveFollower(core, directory, progress, listener, requestTimeout);
     }
 
     /**
@@ -119,21 +129,27 @@ final class ClientAgent implements CoreListener, AdminCaller {
         }
     }
 
-    CompletableFuture<OrderEvent> submitNewOrder(
+    AccountRouter getRouter() {
+return moves.router;
+}
+
+CompletableFuture<OrderEvent> submitNewOrder(
             Directory.Account account, Order order, PendingRequests.Sender sender) {
         int gateway = account.gateway();
         var request = orderRequests.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
         WaitingRequest.Route route = createRoute(account, order.contract());
         submit(new Submission(
                 request.response,
-                unused -> backlogsByGateway.get(gateway).addNewOrder(request, route, order),
+                unused -> {
+moves.onRequest(gateway);
+backlogsByGateway.get(gateway).addNewOrder(request, route, order);
+},
                 newOrderQuota));
         return request.response;
     }
 
     CompletableFuture<OrderEvent> submitReplace(
-            Directory.Account account, long orderId, long quantity, BigDecimal price) {
-        long wirePrice = WireDecimals.encodePrice(price);
+            Directory.Account account, long orderId, long quantity, BigDecimal price, long wirePrice) {
         int gateway = account.gateway();
         var request = createOrderChange(
                 account, orderId, target -> target.sendReplace(gateway, account.index(), orderId, quantity, wirePrice));
@@ -262,13 +278,34 @@ final class ClientAgent implements CoreListener, AdminCaller {
     @Override
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
         OrderEvent event = OrderEvent.decode(message, directory.getDirectory());
-        liveOrders.applyEvent(event);
-        progress.deliverEvent(event, listener);
-        orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
-    }
+        moves.sequencer.addEvent(gateway, findAccount(message.account()), event.sequence(), isCurrent -> deliverEvent(event, requestId, isCurrent));
+}
+
+private void deliverEvent(OrderEvent event, long requestId, boolean isCurrent) {
+if (isCurrent) {
+liveOrders.applyEvent(event);
+progress.deliverEvent(event, listener);
+orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
+} else {
+orderRequests.removeRequest(requestId).ifPresent(response -> response.completeExceptionally(new OutcomeUnknownException("account " + event.account() + " has moved, and a snapshot replaces the response", null)));
+}
+}
+
+@Override
+public void onAccountArrival(int gateway, AccountArrivalDecoder arrival) {
+moves.onArrival(gateway, arrival);
+}
+
+private Directory.Account findAccount(int account) {
+return Objects.requireNonNull(directory.getDirectory().findAccount(account));
+}
 
     @Override
     public void onRequestResult(int group, long requestId, Reason reason) {
+if (reason == Reason.ACCOUNT_MOVED) {
+Stream.of(commands, orderRequests).forEach(requests -> requests.removeRequest(requestId).ifPresent(response -> response.completeExceptionally(AccountRouter.MOVED)));
+return;
+}
         commands.removeRequest(requestId).ifPresent(response -> response.complete(reason));
         orderRequests
                 .removeRequest(requestId)
@@ -298,7 +335,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onResumeGap(int gateway, int accountCount) {
-        // A gateway with none of the member's accounts has had no event for it.
+        moves.sequencer.onGap(gateway);
+// The arrival of an account that has left the gateway shows whether the gap has events of it.
         if (accountCount > 0) {
             liveOrders.clearOrders();
             listener.onGap(gateway);
@@ -307,7 +345,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {
-        listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
+if (moves.sequencer.tryApplySnapshot(findAccount(snapshot.account()), snapshot.lastSequence())) {
+listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
+}
     }
 
     @Override
@@ -327,9 +367,25 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onEventPosition(int gateway, long position) {
-        progress.advancePosition(gateway, position);
-        monitor.updateGateway(gateway);
-    }
+        moves.sequencer.onPosition(gateway, position);
+if (heldPositions.isEmpty() && !moves.sequencer.isHolding(gateway)) {
+progress.advancePosition(gateway, position);
+} else {
+heldPositions.put(gateway, position);
+}
+monitor.updateGateway(gateway);
+}
+
+/** While any position is held, the sequence numbers identify the delivered events. */
+private void followMoves() {
+moves.poll();
+if (heldPositions.keySet().stream().anyMatch(moves.sequencer::isHolding)) {
+progress.recordInterruptedBatch();
+} else {
+heldPositions.forEach(progress::advancePosition);
+heldPositions.clear();
+}
+}
 
     private <R> CompletableFuture<R> submitCall(int group, AdminRequest<R> request, PendingRequests.Expiry expiry) {
         Objects.checkIndex(group, getLayout().getGroupCount());
@@ -391,6 +447,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 boolean isIdle = sendSubmissions() && !isExpiring;
                 long timeoutMs = backlogsByGateway.stream().anyMatch(GatewayBacklog::isPaced) ? 1 : POLL_TIMEOUT_MS;
                 core.poll(isIdle ? timeoutMs : 0);
+followMoves();
                 updateGateways();
                 long nowNs = System.nanoTime();
                 if (isExpiring || nowNs - nextExpiryNs >= 0) {
@@ -438,7 +495,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
         progress.recordInterruptedBatch();
         isClosed = true;
         Throwable cause = failure;
-        failSubmissions();
+        moves.router.close(new RequestNotSentException(describeClosure(), cause));
+failSubmissions();
         var unknown = new OutcomeUnknownException(describeClosure(), cause);
         List.of(orderRequests, commands, adminCalls).forEach(requests -> requests.failAll(unknown));
         backlogsByGateway.forEach(backlog -> backlog.failAll(new RequestNotSentException(describeClosure(), cause)));

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import java.util.Collection;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.NodeProbe;
@@ -55,7 +56,11 @@ final class DirectoryCache {
         directory = directory.withNamesOf(reloaded).withNewerContracts(reloaded).withNodes(reloaded.getNodes());
     }
 
-    /** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */
+    synchronized void addAccounts(Collection<Directory.Account> accounts) {
+directory = directory.withAccounts(accounts);
+}
+
+/** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */
     void reloadContracts(long minVersion) throws IOException {
         reloadDirectory(status -> status.contractVersion() >= minVersion, /* omitsAccounts= */ true);
     }

@@ -11,11 +11,11 @@ public interface EventListener {
     void onEvent(OrderEvent event);
 
     /**
-     * Some undelivered events of {@code gateway} are no longer retained, and {@link #onSnapshot} follows for its
-     * accounts. Unless overridden, this closes the client, so that a gap cannot go unnoticed.
+     * Some undelivered events of {@code gateway} are no longer retained, or accounts have been moved from it while it was lost.
+     * {@link #onSnapshot} follows for each affected account. Unless overridden, this closes the client, so that a gap cannot go unnoticed.
      */
     default void onGap(int gateway) {
-        throw new IllegalStateException("gateway " + gateway + " no longer retains the missed events; override onGap");
+        throw new IllegalStateException("gateway " + gateway + " is lost, or no longer retains the missed events; override onGap");
     }
 
     default void onSnapshot(AccountSnapshot snapshot) {}

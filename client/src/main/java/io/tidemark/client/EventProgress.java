@@ -40,9 +40,15 @@ final class EventProgress {
         batchEvents.clear();
     }
 
-    /** Call this once no further event will be delivered. */
-    void recordInterruptedBatch() {
+    /** Returns whether the client of the resume point has delivered the event. */
+boolean hasDelivered(String account, long sequence) {
+return deliveredSequences.getOrDefault(account, 0L) >= sequence;
+}
+
+/** Follows the delivery of events whose gateway's position cannot advance. */
+void recordInterruptedBatch() {
         batchEvents.forEach(event -> deliveredSequences.merge(event.account(), event.sequence(), Math::max));
+batchEvents.clear();
     }
 
     ResumePoint createResumePoint(long clusterId) {

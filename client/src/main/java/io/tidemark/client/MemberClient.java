@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A clearing member's connection to the exchange. It routes each request to its account's gateway, and hides
- * failovers: a request is applied once, and no event is lost or repeated. Thread-safe.
+ * failovers and moves: a request is applied once, and no event is lost or repeated. Thread-safe.
  *
  * <p>A request's future completes with the event that answers it, after the listener has seen that event. A rejection
  * is such an event. The future fails with {@link OutcomeUnknownException} on a timeout, after which the client still
@@ -56,11 +56,7 @@ public final class MemberClient implements AutoCloseable {
         Directory.Account account = resolveTradingAccount(order.account());
         int contract = directory.resolveContract(order.contract()).index();
         long price = WireDecimals.encodePrice(order.price());
-        return agent.submitNewOrder(
-                account,
-                order,
-                core -> core.sendOrder(
-                        account.gateway(),
+        return agent.getRouter().submitRequest(account, /* isNewOrder= */ true, current -> agent.submitNewOrder(current, order, core -> core.sendOrder(current.gateway(),
                         account.index(),
                         order.orderId(),
                         contract,
@@ -68,19 +64,20 @@ public final class MemberClient implements AutoCloseable {
                         order.effect(),
                         order.quantity(),
                         price,
-                        order.timeInForce()));
+                        order.timeInForce())));
     }
 
     public CompletableFuture<OrderEvent> cancelOrder(String accountName, long orderId) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.submitCancel(
-                account, orderId, core -> core.sendCancel(account.gateway(), account.index(), orderId));
+        return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current -> agent.submitCancel(current, orderId, core -> core.sendCancel(current.gateway(), account.index(), orderId)));
     }
 
     /** {@code quantity} is the new total, filled lots included. */
     public CompletableFuture<OrderEvent> replaceOrder(
             String accountName, long orderId, long quantity, BigDecimal price) {
-        return agent.submitReplace(resolveTradingAccount(accountName), orderId, quantity, price);
+        Directory.Account account = resolveTradingAccount(accountName);
+long wirePrice = WireDecimals.encodePrice(price);
+return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current -> agent.submitReplace(current, orderId, quantity, price, wirePrice));
     }
 
     /** Returns the blocking queries for the member's own funds, positions, live orders and statements. */
@@ -91,14 +88,11 @@ public final class MemberClient implements AutoCloseable {
     /** Cancels the account's live orders. The future gives {@code NONE} once none of them can trade. Each has an event. */
     public CompletableFuture<Reason> cancelAllOrders(String accountName) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.submitMassCancel(
-                account,
-                core -> core.sendMassCancel(
-                        account.gateway(),
+        return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current -> agent.submitMassCancel(current, core -> core.sendMassCancel(current.gateway(),
                         account.member().index(),
                         account.index(),
                         /* contract= */ -1,
-                        Side.NULL_VAL));
+                        Side.NULL_VAL)));
     }
 
     /**
@@ -115,7 +109,8 @@ public final class MemberClient implements AutoCloseable {
                 .filter(account -> account.member().index() == member)
                 .collect(Collectors.groupingBy(
                         Directory.Account::gateway, Collectors.mapping(Directory.Account::index, Collectors.toSet())));
-        return agent.submitTask(core -> accountsByGateway.entrySet().stream()
+        agent.getRouter().retractOrders(account -> account.member().index() == member && (accountName == null || account.name().equals(accountName)));
+return agent.submitTask(core -> accountsByGateway.entrySet().stream()
                         .flatMap(selection ->
                                 core.retractOrders(selection.getKey(), member, selection.getValue()::contains).stream())
                         .toList())

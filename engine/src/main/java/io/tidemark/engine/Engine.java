@@ -541,7 +541,8 @@ lastOrderIds.readSnapshot(input);
                     UsersImportedDecoder.TEMPLATE_ID -> settings.applyUserMessage(buffer, offset);
             case CloseDayDecoder.TEMPLATE_ID -> {
                 corrections.expireCorrections();
-                dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
+lastOrderIds.onDayClosed();
+dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
                         .tradingDay());
             }
             case DayClosedDecoder.TEMPLATE_ID ->

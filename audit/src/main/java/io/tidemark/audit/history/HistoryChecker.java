@@ -2,6 +2,7 @@ package io.tidemark.audit.history;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidemark.reference.model.Handover;
 import io.tidemark.audit.ideal.IdealMarks;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.promise.AccountEventChecker;
@@ -61,8 +62,8 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     private static final class AccountHistory {
         final UnansweredRequests<HistoryRow> requests = new UnansweredRequests<>(Function.identity());
 
-        @Nullable
-        AccountEventChecker events;
+        /** By the range of their sequence numbers, of which a move from a lost gateway starts a new one. */
+final Map<Integer, AccountEventChecker> eventsByRange = new TreeMap<>();
 
         boolean hasSentRequest;
 
@@ -104,12 +105,15 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
     /** Checks that the logs contain every event and every transfer that the clients were told of. */
     public void checkAgainstLogs(ClusterChecker logs) {
         new TreeMap<>(accounts).forEach((name, account) -> {
-            if (account.events != null) {
-                AccountEventChecker logged = logs.getEventStream(name);
-                account.events.checkAgainstLog(logged);
-                checkStart(account);
-                checkEnd(name, account, logged.findLoggedFill(account.events.getNextSequence()));
-            }
+            List<AccountEventChecker> logged = logs.listEventStreams(name);
+for (AccountEventChecker events : account.eventsByRange.values()) {
+events.checkAgainstLogs(logged);
+checkStart(account);
+// A client drops the last events of a lost gateway.
+if (logged.stream().allMatch(stream -> Handover.toRange(stream.getFirstSequence()) <= Handover.toRange(events.getFirstSequence()))) {
+logged.forEach(stream -> checkEnd(name, account, stream.findLoggedFill(events.getNextSequence())));
+}
+}
         });
         transferredCents.forEach((transfer, cents) -> {
             if (!logs.mayHaveApplied(transfer, cents)) {
@@ -192,11 +196,14 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         if (row.type().isSent() || (row.sequence() == HistoryRow.ABSENT && row.reason() != Reason.NONE)) {
             return;
         }
-        if (account.events == null) {
-            account.events = new AccountEventChecker(row.account(), Math.max(1, row.sequence()), row.sequence() <= 1);
-            account.events.ignoreTradingDays();
-        }
-        TrackedOrder order = account.events.addEvent(AuditedEvent.fromRow(
+        long sequence = Math.max(1, row.sequence());
+AccountEventChecker events = account.eventsByRange.get(Handover.toRange(sequence));
+if (events == null) {
+events = new AccountEventChecker(row.account(), sequence, sequence == 1);
+events.ignoreTradingDays();
+account.eventsByRange.put(Handover.toRange(sequence), events);
+}
+TrackedOrder order = events.addEvent(AuditedEvent.fromRow(
                 row, ReferenceData.NOT_FOUND, AuditedEvent.getContractId(referenceData, row.contract())));
         if (order != null && request != null && request.type() == HistoryType.NEW && request.effect() == Effect.CLOSE) {
             order.forbidConversion();

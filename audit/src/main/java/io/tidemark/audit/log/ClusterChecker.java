@@ -1,5 +1,7 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.audit.log.state.AccountStay;
+import java.util.Comparator;
 import io.tidemark.audit.archive.ArchiveAudit;
 import io.tidemark.audit.log.state.ClusterDefinition;
 import io.tidemark.audit.log.state.Descriptions;
@@ -93,7 +95,11 @@ public final class ClusterChecker {
                 throw violation.withLocation(layout.getGroupName(checker.group));
             }
         }
-        if (isQuiescent()) {
+        ReferenceData data = getReferenceData();
+IntStream.range(0, data.getAccountCount())
+.filter(account -> data.getMoveCount(account) > 0)
+.forEach(account -> AccountStay.checkContinuity(data.getAccountName(account), listStays(account)));
+if (isQuiescent()) {
             IntStream.range(0, layout.shardCount()).mapToObj(this::getLedger).forEach(this::checkLoansAreHeld);
             checkPositionsAgree();
             checkGroupLots();
@@ -135,14 +141,19 @@ public final class ClusterChecker {
         return getLedger(shard).archive;
     }
 
-    /** Returns the events that the account's gateway produced. */
-    public AccountEventChecker getEventStream(String accountName) {
-        ReferenceData referenceData = getReferenceData();
-        int account = referenceData.findAccount(accountName);
-        return account == ReferenceData.NOT_FOUND
-                ? new AccountEventChecker(accountName, 1, true)
-                : getGateway(referenceData.getAccountGateway(account)).getEventStream(account);
-    }
+    /** Returns the events that each of the account's gateways produced, in the order of its moves. */
+public List<AccountEventChecker> listEventStreams(String accountName) {
+int account = getReferenceData().findAccount(accountName);
+return account == ReferenceData.NOT_FOUND ? List.of() : listStays(account).stream().map(stay -> stay.events).toList();
+}
+
+private List<AccountStay> listStays(int account) {
+return IntStream.range(0, layout.gatewayCount())
+.mapToObj(gateway -> getGateway(gateway).listStays(account))
+.flatMap(List::stream)
+.sorted(Comparator.comparingInt(stay -> stay.moveCount))
+.toList();
+}
 
     /** Returns whether a transfer moved {@code signedCents}, or may have done so before its shard's snapshot. */
     public boolean mayHaveApplied(TransferKey transfer, long signedCents) {

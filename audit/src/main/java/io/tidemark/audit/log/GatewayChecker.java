@@ -1,5 +1,12 @@
 package io.tidemark.audit.log;
 
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import io.tidemark.protocol.wire.AccountDepartureDecoder;
+import io.tidemark.audit.log.state.AccountStay;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
 import io.tidemark.audit.log.state.ClusterDefinition;
 import io.tidemark.audit.log.state.ExpectedPositions;
 import io.tidemark.audit.log.state.FillSequence;
@@ -41,7 +48,10 @@ import org.jspecify.annotations.Nullable;
 final class GatewayChecker extends GroupChecker {
     private final Gateway gateway;
     private final FillSequence fills;
-    private final Int2ObjectHashMap<AccountEventChecker> streams = new Int2ObjectHashMap<>();
+    /** By account: the latest stay at this gateway, and the earlier ones. */
+private final Int2ObjectHashMap<AccountStay> stays = new Int2ObjectHashMap<>();
+
+private final Map<Integer, List<AccountStay>> earlierStays = new HashMap<>();
     private final AccountEventDecoder eventDecoder = new AccountEventDecoder();
     private final OrderFilledDecoder fillDecoder = new OrderFilledDecoder();
     private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
@@ -82,6 +92,12 @@ final class GatewayChecker extends GroupChecker {
                     }
 
                     @Override
+public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
+observeMoveNotice(buffer, offset);
+listener.onMoveNotice(position, member, buffer, offset, length);
+}
+
+@Override
                     public void onRequestResult(long clientId, long requestId, Reason reason) {
                         listener.onRequestResult(clientId, requestId, reason);
                     }
@@ -103,18 +119,57 @@ final class GatewayChecker extends GroupChecker {
         return positions;
     }
 
-    AccountEventChecker getEventStream(int account) {
-        return streams.computeIfAbsent(
-                account,
-                (int key) -> new AccountEventChecker(gateway.getReferenceData().getAccountName(key), 1, true));
-    }
+    List<AccountStay> listStays(int account) {
+return Stream.concat(earlierStays.getOrDefault(account, List.of()).stream(), Stream.ofNullable(stays.get(account))).toList();
+}
+
+private AccountEventChecker getEventStream(int account) {
+return getStay(account).events;
+}
+
+private AccountStay getStay(int account) {
+AccountStay stay = stays.get(account);
+return stay != null ? stay : startStay(account, /* moveCount= */ 0, /* firstSequence= */ 1);
+}
+
+private AccountStay startStay(int account, int moveCount, long firstSequence) {
+String name = gateway.getReferenceData().getAccountName(account);
+var stay = new AccountStay(account, moveCount, new AccountEventChecker(name, firstSequence, true));
+AccountStay previous = stays.put(account, stay);
+if (previous != null) {
+earlierStays.computeIfAbsent(account, key -> new ArrayList<>()).add(previous);
+}
+return stay;
+}
+
+private void observeMoveNotice(DirectBuffer buffer, int offset) {
+if (Messages.getTemplateId(buffer, offset) == AccountDepartureDecoder.TEMPLATE_ID) {
+int account = Messages.wrapDecoder(new AccountDepartureDecoder(), buffer, offset).account();
+getStay(account).recordDeparture(positions.store);
+return;
+}
+AccountArrivalDecoder arrival = Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, offset);
+int account = arrival.account();
+AccountStay stay = stays.get(account);
+if (stay == null || stay.moveCount != arrival.moveCount()) {
+stay = startStay(account, arrival.moveCount(), arrival.lastSequence() + 1);
+positions.store.clearLots(account);
+}
+stay.addArrivalLots(arrival);
+if (arrival.contract() >= 0) {
+positions.store.setLots(account, arrival.contract(), arrival.longLots(), arrival.shortLots());
+}
+}
 
     @Override
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
         currentSourceGroup = sourceGroup;
         if (Messages.getTemplateId(buffer, offset) == CloseDayDecoder.TEMPLATE_ID) {
             settledReferenceData = gateway.getReferenceData();
-            streams.values().forEach(AccountEventChecker::forgetClientOrderIds);
+            for (AccountStay stay : stays.values()) {
+stay.events.forgetClientOrderIds();
+stay.recordSettlement();
+}
         }
         if (Messages.getTemplateId(buffer, offset) == OrderFilledDecoder.TEMPLATE_ID) {
             Messages.wrapDecoder(fillDecoder, buffer, offset);
@@ -155,13 +210,15 @@ final class GatewayChecker extends GroupChecker {
     void restoreModel() {
         ReferenceData referenceData = gateway.getReferenceData();
         positions = new ExpectedPositions(gateway.getView().copyPositions(), referenceData.getAccountCount());
-        listAccounts()
-                .forEach(account -> streams.put(
-                        account,
-                        new AccountEventChecker(
-                                referenceData.getAccountName(account),
-                                gateway.getView().getLastSequence(account) + 1,
-                                true)));
+        stays.clear();
+earlierStays.clear();
+// The order of the stays is not known for an account that has left.
+IntStream.range(0, referenceData.getAccountCount())
+.filter(gateway::knowsAccount)
+.forEach(account -> startStay(
+account,
+referenceData.getAccountGateway(account) == group ? referenceData.getMoveCount(account) : AccountStay.UNKNOWN_MOVE_COUNT,
+gateway.getView().getLastSequence(account) + 1));
         closeFunding = new CloseFunding(gateway);
         for (LiveOrder live : listLiveOrders()) {
             closeFunding.addLiveCloses(live.account(), live.effect() == Effect.CLOSE ? 1 : 0);
@@ -214,7 +271,13 @@ final class GatewayChecker extends GroupChecker {
                 : AuditedEvent.getContractId(
                         openingData,
                         gateway.getReferenceData().getContract(event.contract()).name());
-        TrackedOrder order = getEventStream(event.account()).addEvent(event, contractId);
+        AccountStay stay = getStay(event.account());
+if (stay.hasDeparted()) {
+throw stay.events.createViolation(AuditedPromise.EVENT_ORDER, event, "follows the account's departure");
+} else if (event.type() == HistoryType.ACCEPTED) {
+stay.recordAcceptedId(event.orderId());
+}
+TrackedOrder order = stay.events.addEvent(event, contractId);
         boolean opening = event.effect() == Effect.OPEN;
         boolean isFill = event.type() == HistoryType.FILLED;
         if (isFill) {

@@ -1,5 +1,7 @@
 package io.tidemark.cli.desk;
 
+import static io.tidemark.cli.desk.api.ApiClient.formatPath;
+
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.api.MoveRoutes;
 import io.tidemark.cli.desk.api.ApiClient;

@@ -125,7 +125,12 @@ public final class ClientCore implements Closeable {
         return isSessionOpen(group) && getSession(group).getTracker().isLeaderResponsive();
     }
 
-    /** Returns the highest {@link Directory#getContractVersion} that a connected node has reported. */
+    /** Asks the leader of {@code group} for its directory, which {@link CoreListener#onDirectory} receives. */
+public void requestDirectory(int group) {
+getSession(group).getTracker().requestDirectory();
+}
+
+/** Returns the highest {@link Directory#getContractVersion} that a connected node has reported. */
     public long getContractVersion() {
         long version = 0;
         for (GroupSession session : sessions) {

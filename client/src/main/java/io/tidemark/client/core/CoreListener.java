@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -13,10 +14,16 @@ public interface CoreListener {
     /** The {@code requestId} of an event that answers none of this client's requests. */
     long NO_REQUEST = 0;
 
-    /** Each account's events arrive once and in sequence, across failovers. */
+    /** Each account's events arrive once and in sequence from each gateway, across failovers. */
     void onEvent(int gateway, long requestId, AccountEventDecoder event);
 
-    /** Answers a mark, a mass cancel, or an order request for an account that the client may not use. May repeat after a failover. */
+    /**
+ * An account has come to {@code gateway}. The core passes on each gateway's events as they arrive, so the caller orders those of
+ * an account that moves, and routes its requests. docs/protocol.md has the rules.
+ */
+default void onAccountArrival(int gateway, AccountArrivalDecoder arrival) {}
+
+/** Answers a mark, a mass cancel, or an order request for an account that the client may not use. May repeat after a failover. */
     void onRequestResult(int group, long requestId, Reason reason);
 
     /** {@code reason} is {@code NONE} if the money moved. */

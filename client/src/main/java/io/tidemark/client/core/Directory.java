@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import java.util.Collection;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.net.Endpoint;
@@ -31,7 +32,11 @@ public final class Directory {
 
     public record Member(int index, String name) {}
 
-    public record Account(int index, String name, Member member, int gateway) {}
+    /**
+ * @param moveCount how often the account has changed its gateway
+ * @param firstSequence events below it are of a gateway that was lost, and a snapshot has replaced them
+ */
+public record Account(int index, String name, Member member, int gateway, int moveCount, long firstSequence) {}
 
     private final long clusterId;
     private final long contractVersion;
@@ -80,13 +85,13 @@ public final class Directory {
         }
         for (var row : message.accounts()) {
             Member member = Objects.requireNonNull(membersByIndex.get(row.member()));
-            Account account = new Account(row.account(), row.name(), member, row.gateway());
+            Account account = new Account(row.account(), row.name(), member, row.gateway(), Math.max(0, row.moveCount()), Math.max(1, row.firstSequence()));
             accountsByIndex.put(account.index(), account);
             accountsByName.put(account.name(), account);
         }
     }
 
-    private Directory(Directory source, Directory nameSource) {
+    private Directory(Directory source, Map<String, Member> members, Collection<Account> accounts) {
         clusterId = source.clusterId;
         layout = source.layout;
         nodes = source.nodes;
@@ -95,9 +100,9 @@ public final class Directory {
         contracts = source.contracts;
         contractsByName = source.contractsByName;
         membersByName = new LinkedHashMap<>(source.membersByName);
-        membersByName.putAll(nameSource.membersByName);
+        membersByName.putAll(members);
         accountsByName = new LinkedHashMap<>(source.accountsByName);
-        accountsByName.putAll(nameSource.accountsByName);
+        accounts.forEach(account -> accountsByName.compute(account.name(), (name, known) -> isNewer(account, known) ? account : known));
         accountsByIndex = new Int2ObjectHashMap<>();
         accountsByName.values().forEach(account -> accountsByIndex.put(account.index(), account));
     }
@@ -133,12 +138,19 @@ public final class Directory {
 
     /** Returns a directory with the members and accounts of both. A name keeps its index, but a user can lose an account and gain another. */
     public Directory withNamesOf(Directory other) {
-        if (membersByName.keySet().containsAll(other.membersByName.keySet())
-                && accountsByName.keySet().containsAll(other.accountsByName.keySet())) {
-            return this;
-        }
-        return new Directory(this, other);
-    }
+        return membersByName.keySet().containsAll(other.membersByName.keySet())
+? withAccounts(other.accountsByName.values())
+: new Directory(this, other.membersByName, other.accountsByName.values());
+}
+
+/** Returns a directory with those of {@code accounts} that are new, or have moved since. */
+public Directory withAccounts(Collection<Account> accounts) {
+return accounts.stream().anyMatch(account -> isNewer(account, findAccount(account.name()))) ? new Directory(this, Map.of(), accounts) : this;
+}
+
+private static boolean isNewer(Account account, @Nullable Account known) {
+return known == null || account.moveCount() > known.moveCount();
+}
 
     /** Rises with each listing, expiry, halt and change of price limits. */
     public long getContractVersion() {

@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
@@ -235,8 +236,13 @@ final class GroupSession implements LeaderTracker.Listener {
         long nextPosition = Messages.wrapDecoder(eventBatch, buffer, offset).nextPosition();
         int eventOffset = offset + Messages.getFixedLength(buffer, offset);
         for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
-            long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
+            int templateId = Messages.getTemplateId(buffer, eventOffset);
+if (templateId == AccountEventDecoder.TEMPLATE_ID) {
+long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
             listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+} else if (templateId == AccountArrivalDecoder.TEMPLATE_ID) {
+listener.onAccountArrival(group, Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, eventOffset));
+}
         }
         if (nextPosition > eventPosition) {
             advancePosition(nextPosition);

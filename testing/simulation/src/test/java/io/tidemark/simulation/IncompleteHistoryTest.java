@@ -39,7 +39,7 @@ class IncompleteHistoryTest extends ScriptedTest {
         assertSucceeds(buy, sell);
         applyDeposit(deposit);
         auditLogs();
-        fillTimeUs = logs.getEventStream("A3").findLoggedFill(2).timeUs();
+        fillTimeUs = logs.listEventStreams("A3").get(0).findLoggedFill(2).timeUs();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.tidemark.audit.log.state;
 
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.state.WideSum;
 import io.tidemark.margin.PortfolioCalculator;
@@ -30,28 +31,48 @@ public final class ExpectedCredits {
 
     private final BitSet uncertainAccounts = new BitSet();
     private boolean isFirstEntry;
+private ReferenceData observedData;
 
     /** {@code carriedLots} has the positions with which the cluster was created. */
     public ExpectedCredits(Ledger ledger, PositionStore carriedLots) {
         this.ledger = ledger;
+observedData = ledger.getReferenceData();
         listAccounts().forEach(account -> setLots(account, carriedLots));
     }
 
     public void restoreFromLedger() {
         isFirstEntry = true;
+observedData = ledger.getReferenceData();
         copyFromLedger();
     }
 
-    public void observeFill(FillReportDecoder fill) {
+    /** An account that has changed its gateway starts with {@code reportedLots} as confirmed. Must precede each observed message. */
+@SuppressWarnings("ReferenceEquality") // Each change creates a new instance.
+public void followMoves(PositionStore reportedLots) {
+ReferenceData current = ledger.getReferenceData();
+if (current != observedData) {
+listAccounts().filter(account -> current.getMoveCount(account) != observedData.getMoveCount(account)).forEach(account -> {
+setLots(account, reportedLots);
+epochs.remove(account);
+withheldCredits.remove(account);
+});
+observedData = current;
+}
+}
+
+public void observeFill(FillReportDecoder fill) {
         if (tryEnterEpoch(fill.account(), fill.epoch()) && fill.actingVersion() >= 5) {
             withheldCredits.getAndAdd(fill.account(), Math.max(0, -fill.uncollectedFreeze()));
         }
     }
 
-    /** Returns whether {@code message} completes a confirmation that the shard must apply. */
+    /** Returns whether {@code message} completes a confirmation whose spent reserve the shard must take from the loan. */
     public boolean observeConfirmation(int gateway, PositionConfirmationDecoder message) {
         int account = message.account();
-        if (message.replacesAll() == Flag.TRUE) {
+if (ledger.getReferenceData().getAccountGateway(account) != gateway) {
+return message.complete() == Flag.TRUE && message.epoch() >= ledger.getFirstUnreclaimedEpoch(gateway);
+}
+if (message.replacesAll() == Flag.TRUE) {
             receivedLots.clearLots(account);
         }
         if (message.contract() >= 0) {

@@ -119,12 +119,12 @@ final class ProgressCheck {
 
     /**
      * The replacement of a token awaits even a fenced gateway, and a lower limit the orders that a gateway has sent to
-     * an engine. A change of positions awaits its fills, and one of a group its cancels.
+     * an engine. A change of positions awaits its fills, and one of a group or a gateway its cancels.
      */
     private boolean canComplete(Command command) {
         if (command instanceof Command.SetPositionLimit
                 || command instanceof Command.PositionCommand
-                || command instanceof Command.SetGroup) {
+                || command instanceof Command.SetGroup || command instanceof Command.MoveCommand) {
             return layout.listGroups(Role.GATEWAY)
                     .allMatch(gateway -> !topology.isConnected(authorityGroup, gateway)
                             || topology.countLinks(gateway, Role.ENGINE, SimulatedTopology.Link.CONNECTED)
@@ -184,7 +184,7 @@ final class ProgressCheck {
     }
 
     private boolean canDecideOrder(SimulatedRequest.NewOrder order, ReferenceData data) {
-        int gateway = data.getAccountGateway(order.account());
+        int gateway = exchange.getReferenceData().getAccountGateway(order.account());
         int engineGroup =
                 layout.getEngineGroup(data.getContract(order.contract()).engine());
         return topology.isConnected(gateway, authorityGroup)
