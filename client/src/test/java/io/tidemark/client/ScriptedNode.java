@@ -100,7 +100,12 @@ final class ScriptedNode implements AutoCloseable {
                 Messages.encode(new AccountEventEncoder(), writeFields));
     }
 
-    /** Sends one batch with an event of account 0 for each of {@code sequences}. */
+    void sendMessageBatch(long nextPosition, byte[]... messages) {
+byte[] header = Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition));
+sendFrame(lastSource, Stream.concat(Stream.of(header), Stream.of(messages)).toArray(byte[][]::new));
+}
+
+/** Sends one batch with an event of account 0 for each of {@code sequences}. */
     void sendEventBatch(long nextPosition, long... sequences) {
         List<byte[]> messages = new ArrayList<>();
         messages.add(Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition)));

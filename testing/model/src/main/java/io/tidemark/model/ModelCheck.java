@@ -1,5 +1,6 @@
 package io.tidemark.model;
 
+import io.tidemark.model.move.MoveModel;
 import io.tidemark.model.accept.AcceptModel;
 import io.tidemark.model.check.Check;
 import io.tidemark.model.escrow.EscrowConfiguration;
@@ -55,7 +56,7 @@ public final class ModelCheck implements Callable<Integer> {
                         ProtocolConfiguration.createChecks(),
                         EscrowConfiguration.createChecks(),
                         RecoveryModel.createChecks(),
-                        AcceptModel.createChecks())
+                        AcceptModel.createChecks(), MoveModel.createChecks())
                 .flatMap(List::stream)
                 .toList();
     }
