@@ -1,22 +1,21 @@
 package io.tidemark.client;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
 import io.tidemark.client.core.Directory;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.HashMap;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each request to its account's current gateway. While an account moves, its requests wait here in their order. A request
@@ -88,7 +87,8 @@ final class AccountRouter {
         var request = new Request<>(sender, isNewOrder);
         runLocked(() -> {
             Route route = routesByAccount.computeIfAbsent(account.index(), index -> new Route(account));
-            if (!route.requests.isEmpty() && route.account.moveCount() != findCurrent(route).moveCount()) {
+            if (!route.requests.isEmpty()
+                    && route.account.moveCount() != findCurrent(route).moveCount()) {
                 waitingRoutes.add(route);
             }
             route.requests.add(request);
@@ -111,7 +111,8 @@ final class AccountRouter {
 
     /** Stops waiting for the responses of {@code lostGateway} to the requests of {@code account}, which has left it. */
     void abandonRequests(Directory.Account account, int lostGateway) {
-        var error = new OutcomeUnknownException("account " + account.name() + " has moved from the lost gateway " + lostGateway, null);
+        var error = new OutcomeUnknownException(
+                "account " + account.name() + " has moved from the lost gateway " + lostGateway, null);
         runLocked(() -> Optional.ofNullable(routesByAccount.get(account.index()))
                 .ifPresent(route -> failRequests(route, request -> request.gateway == lostGateway, error)));
     }
@@ -130,12 +131,16 @@ final class AccountRouter {
     void close(IOException error) {
         runLocked(() -> {
             closeError = error;
-            List.copyOf(waitingRoutes).forEach(route -> failRequests(route, request -> request.gateway == NOT_SENT, error));
+            List.copyOf(waitingRoutes)
+                    .forEach(route -> failRequests(route, request -> request.gateway == NOT_SENT, error));
         });
     }
 
     private void pollRoute(Route route, long nowNs) {
-        Request<?> first = route.requests.stream().filter(request -> request.gateway == NOT_SENT).findFirst().orElse(null);
+        Request<?> first = route.requests.stream()
+                .filter(request -> request.gateway == NOT_SENT)
+                .findFirst()
+                .orElse(null);
         if (first != null && nowNs - first.submitTimeNs >= timeoutNs) {
             failRequests(
                     route,

@@ -1,9 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.client.core.CoreListener;
@@ -17,6 +13,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -26,7 +23,9 @@ import java.io.InterruptedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
@@ -39,6 +38,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ClientCore} on its own thread, and turns its responses into futures. Any thread may submit. */
@@ -73,10 +73,10 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final ClientCore core;
     private final GatewayMonitor monitor;
     private final ContractWatcher contractWatcher;
-private final MoveFollower moves;
+    private final MoveFollower moves;
 
-/** By gateway, a position that the resume point lacks, because an event before it waits for another gateway. */
-private final Map<Integer, Long> heldPositions = new HashMap<>();
+    /** By gateway, a position that the resume point lacks, because an event before it waits for another gateway. */
+    private final Map<Integer, Long> heldPositions = new HashMap<>();
 
     private int subscribedGatewayCount;
     private Set<Integer> awaitedGateways = Set.of();
@@ -105,7 +105,7 @@ private final Map<Integer, Long> heldPositions = new HashMap<>();
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
         progress = new EventProgress(options.resumePoint());
-moves = new MoveFollower(core, directory, progress, listener, requestTimeout);
+        moves = new MoveFollower(core, directory, progress, listener, requestTimeout);
     }
 
     /**
@@ -130,10 +130,10 @@ moves = new MoveFollower(core, directory, progress, listener, requestTimeout);
     }
 
     AccountRouter getRouter() {
-return moves.router;
-}
+        return moves.router;
+    }
 
-CompletableFuture<OrderEvent> submitNewOrder(
+    CompletableFuture<OrderEvent> submitNewOrder(
             Directory.Account account, Order order, PendingRequests.Sender sender) {
         int gateway = account.gateway();
         var request = orderRequests.createRequest(gateway, createTimeout(gateway, requestTimeout), sender);
@@ -141,9 +141,9 @@ CompletableFuture<OrderEvent> submitNewOrder(
         submit(new Submission(
                 request.response,
                 unused -> {
-moves.onRequest(gateway);
-backlogsByGateway.get(gateway).addNewOrder(request, route, order);
-},
+                    moves.onRequest(gateway);
+                    backlogsByGateway.get(gateway).addNewOrder(request, route, order);
+                },
                 newOrderQuota));
         return request.response;
     }
@@ -278,34 +278,43 @@ backlogsByGateway.get(gateway).addNewOrder(request, route, order);
     @Override
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
         OrderEvent event = OrderEvent.decode(message, directory.getDirectory());
-        moves.sequencer.addEvent(gateway, findAccount(message.account()), event.sequence(), isCurrent -> deliverEvent(event, requestId, isCurrent));
-}
+        moves.sequencer.addEvent(
+                gateway,
+                findAccount(message.account()),
+                event.sequence(),
+                isCurrent -> deliverEvent(event, requestId, isCurrent));
+    }
 
-private void deliverEvent(OrderEvent event, long requestId, boolean isCurrent) {
-if (isCurrent) {
-liveOrders.applyEvent(event);
-progress.deliverEvent(event, listener);
-orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
-} else {
-orderRequests.removeRequest(requestId).ifPresent(response -> response.completeExceptionally(new OutcomeUnknownException("account " + event.account() + " has moved, and a snapshot replaces the response", null)));
-}
-}
+    private void deliverEvent(OrderEvent event, long requestId, boolean isCurrent) {
+        if (isCurrent) {
+            liveOrders.applyEvent(event);
+            progress.deliverEvent(event, listener);
+            orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
+        } else {
+            orderRequests
+                    .removeRequest(requestId)
+                    .ifPresent(response -> response.completeExceptionally(new OutcomeUnknownException(
+                            "account " + event.account() + " has moved, and a snapshot replaces the response", null)));
+        }
+    }
 
-@Override
-public void onAccountArrival(int gateway, AccountArrivalDecoder arrival) {
-moves.onArrival(gateway, arrival);
-}
+    @Override
+    public void onAccountArrival(int gateway, AccountArrivalDecoder arrival) {
+        moves.onArrival(gateway, arrival);
+    }
 
-private Directory.Account findAccount(int account) {
-return Objects.requireNonNull(directory.getDirectory().findAccount(account));
-}
+    private Directory.Account findAccount(int account) {
+        return Objects.requireNonNull(directory.getDirectory().findAccount(account));
+    }
 
     @Override
     public void onRequestResult(int group, long requestId, Reason reason) {
-if (reason == Reason.ACCOUNT_MOVED) {
-Stream.of(commands, orderRequests).forEach(requests -> requests.removeRequest(requestId).ifPresent(response -> response.completeExceptionally(AccountRouter.MOVED)));
-return;
-}
+        if (reason == Reason.ACCOUNT_MOVED) {
+            Stream.of(commands, orderRequests)
+                    .forEach(requests -> requests.removeRequest(requestId)
+                            .ifPresent(response -> response.completeExceptionally(AccountRouter.MOVED)));
+            return;
+        }
         commands.removeRequest(requestId).ifPresent(response -> response.complete(reason));
         orderRequests
                 .removeRequest(requestId)
@@ -336,7 +345,7 @@ return;
     @Override
     public void onResumeGap(int gateway, int accountCount) {
         moves.sequencer.onGap(gateway);
-// The arrival of an account that has left the gateway shows whether the gap has events of it.
+        // The arrival of an account that has left the gateway shows whether the gap has events of it.
         if (accountCount > 0) {
             liveOrders.clearOrders();
             listener.onGap(gateway);
@@ -345,9 +354,9 @@ return;
 
     @Override
     public void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {
-if (moves.sequencer.tryApplySnapshot(findAccount(snapshot.account()), snapshot.lastSequence())) {
-listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
-}
+        if (moves.sequencer.tryApplySnapshot(findAccount(snapshot.account()), snapshot.lastSequence())) {
+            listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
+        }
     }
 
     @Override
@@ -368,24 +377,24 @@ listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
     @Override
     public void onEventPosition(int gateway, long position) {
         moves.sequencer.onPosition(gateway, position);
-if (heldPositions.isEmpty() && !moves.sequencer.isHolding(gateway)) {
-progress.advancePosition(gateway, position);
-} else {
-heldPositions.put(gateway, position);
-}
-monitor.updateGateway(gateway);
-}
+        if (heldPositions.isEmpty() && !moves.sequencer.isHolding(gateway)) {
+            progress.advancePosition(gateway, position);
+        } else {
+            heldPositions.put(gateway, position);
+        }
+        monitor.updateGateway(gateway);
+    }
 
-/** While any position is held, the sequence numbers identify the delivered events. */
-private void followMoves() {
-moves.poll();
-if (heldPositions.keySet().stream().anyMatch(moves.sequencer::isHolding)) {
-progress.recordInterruptedBatch();
-} else {
-heldPositions.forEach(progress::advancePosition);
-heldPositions.clear();
-}
-}
+    /** While any position is held, the sequence numbers identify the delivered events. */
+    private void followMoves() {
+        moves.poll();
+        if (heldPositions.keySet().stream().anyMatch(moves.sequencer::isHolding)) {
+            progress.recordInterruptedBatch();
+        } else {
+            heldPositions.forEach(progress::advancePosition);
+            heldPositions.clear();
+        }
+    }
 
     private <R> CompletableFuture<R> submitCall(int group, AdminRequest<R> request, PendingRequests.Expiry expiry) {
         Objects.checkIndex(group, getLayout().getGroupCount());
@@ -447,7 +456,7 @@ heldPositions.clear();
                 boolean isIdle = sendSubmissions() && !isExpiring;
                 long timeoutMs = backlogsByGateway.stream().anyMatch(GatewayBacklog::isPaced) ? 1 : POLL_TIMEOUT_MS;
                 core.poll(isIdle ? timeoutMs : 0);
-followMoves();
+                followMoves();
                 updateGateways();
                 long nowNs = System.nanoTime();
                 if (isExpiring || nowNs - nextExpiryNs >= 0) {
@@ -496,7 +505,7 @@ followMoves();
         isClosed = true;
         Throwable cause = failure;
         moves.router.close(new RequestNotSentException(describeClosure(), cause));
-failSubmissions();
+        failSubmissions();
         var unknown = new OutcomeUnknownException(describeClosure(), cause);
         List.of(orderRequests, commands, adminCalls).forEach(requests -> requests.failAll(unknown));
         backlogsByGateway.forEach(backlog -> backlog.failAll(new RequestNotSentException(describeClosure(), cause)));

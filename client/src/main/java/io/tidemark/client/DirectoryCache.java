@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import java.util.Collection;
 import io.tidemark.client.core.ClientConfig;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.NodeProbe;
@@ -12,6 +11,7 @@ import io.tidemark.protocol.net.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -57,10 +57,10 @@ final class DirectoryCache {
     }
 
     synchronized void addAccounts(Collection<Directory.Account> accounts) {
-directory = directory.withAccounts(accounts);
-}
+        directory = directory.withAccounts(accounts);
+    }
 
-/** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */
+    /** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */
     void reloadContracts(long minVersion) throws IOException {
         reloadDirectory(status -> status.contractVersion() >= minVersion, /* omitsAccounts= */ true);
     }

@@ -15,7 +15,8 @@ public interface EventListener {
      * {@link #onSnapshot} follows for each affected account. Unless overridden, this closes the client, so that a gap cannot go unnoticed.
      */
     default void onGap(int gateway) {
-        throw new IllegalStateException("gateway " + gateway + " is lost, or no longer retains the missed events; override onGap");
+        throw new IllegalStateException(
+                "gateway " + gateway + " is lost, or no longer retains the missed events; override onGap");
     }
 
     default void onSnapshot(AccountSnapshot snapshot) {}

@@ -41,14 +41,14 @@ final class EventProgress {
     }
 
     /** Returns whether the client of the resume point has delivered the event. */
-boolean hasDelivered(String account, long sequence) {
-return deliveredSequences.getOrDefault(account, 0L) >= sequence;
-}
+    boolean hasDelivered(String account, long sequence) {
+        return deliveredSequences.getOrDefault(account, 0L) >= sequence;
+    }
 
-/** Follows the delivery of events whose gateway's position cannot advance. */
-void recordInterruptedBatch() {
+    /** Follows the delivery of events whose gateway's position cannot advance. */
+    void recordInterruptedBatch() {
         batchEvents.forEach(event -> deliveredSequences.merge(event.account(), event.sequence(), Math::max));
-batchEvents.clear();
+        batchEvents.clear();
     }
 
     ResumePoint createResumePoint(long clusterId) {

@@ -1,22 +1,21 @@
 package io.tidemark.client;
 
+import io.tidemark.client.core.Directory;
 import io.tidemark.protocol.admin.GatewayQuery.AccountPosition;
 import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.function.Consumer;
-import io.tidemark.client.core.Directory;
 import java.util.HashMap;
 import java.util.HashSet;
-import org.agrona.collections.Int2IntCounterMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-
+import java.util.function.Consumer;
+import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the gateways' streams, so that the events of an account that moves stay in sequence. Those behind its arrival wait until the
@@ -38,10 +37,12 @@ final class EventSequencer {
     /** The positions from {@code start} up to {@code end} were skipped. */
     private record Gap(long start, long end) {}
 
-    private record Arrival(Directory.Account account, int source, long sourcePosition, AccountSnapshot snapshot, long timeNs) {}
+    private record Arrival(
+            Directory.Account account, int source, long sourcePosition, AccountSnapshot snapshot, long timeNs) {}
 
     /** An event with {@code sequence}, or an arrival behind it. {@code delivery} is told whether the event is still current. */
-    private record Entry(int gateway, long sequence, @Nullable Arrival arrival, Consumer<Boolean> delivery) {
+    private record Entry(
+            int gateway, long sequence, @Nullable Arrival arrival, Consumer<Boolean> delivery) {
         int getRank() {
             return arrival == null ? 0 : arrival.account().moveCount();
         }
@@ -86,9 +87,11 @@ final class EventSequencer {
         partialArrivals.remove(gateway);
         long lastSequence = message.lastSequence();
         long firstSequence = message.sourcePosition() < 0 ? lastSequence + 1 : known.firstSequence();
-        var account = new Directory.Account(known.index(), known.name(), known.member(), gateway, message.moveCount(), firstSequence);
+        var account = new Directory.Account(
+                known.index(), known.name(), known.member(), gateway, message.moveCount(), firstSequence);
         var snapshot = new AccountSnapshot(known.name(), lastSequence, List.of(), List.copyOf(lots));
-        var arrival = new Arrival(account, message.sourceGateway(), message.sourcePosition(), snapshot, System.nanoTime());
+        var arrival =
+                new Arrival(account, message.sourceGateway(), message.sourcePosition(), snapshot, System.nanoTime());
         if (isCurrent(known, lastSequence + 1)) {
             addEntry(known.index(), new Entry(gateway, lastSequence, arrival, isCurrent -> {}));
         }
@@ -111,7 +114,10 @@ final class EventSequencer {
     void onPosition(int gateway, long position) {
         Long previous = positions.put(gateway, position);
         if (gatewaysInGap.remove(gateway)) {
-            gaps.merge(gateway, new Gap(previous == null ? 0 : previous, position), (first, last) -> new Gap(first.start(), last.end()));
+            gaps.merge(
+                    gateway,
+                    new Gap(previous == null ? 0 : previous, position),
+                    (first, last) -> new Gap(first.start(), last.end()));
         }
     }
 
@@ -127,7 +133,10 @@ final class EventSequencer {
 
     private void addEntry(int account, Entry entry) {
         entriesByAccount
-                .computeIfAbsent(account, key -> new PriorityQueue<>(Comparator.comparingLong(Entry::sequence).thenComparingInt(Entry::getRank)))
+                .computeIfAbsent(
+                        account,
+                        key -> new PriorityQueue<>(
+                                Comparator.comparingLong(Entry::sequence).thenComparingInt(Entry::getRank)))
                 .add(entry);
         entryCounts.incrementAndGet(entry.gateway());
     }
@@ -163,6 +172,7 @@ final class EventSequencer {
     }
 
     private boolean isCurrent(Directory.Account account, long sequence) {
-        return sequence >= account.firstSequence() && (firstSequences.isEmpty() || sequence >= firstSequences.getOrDefault(account.index(), 0L));
+        return sequence >= account.firstSequence()
+                && (firstSequences.isEmpty() || sequence >= firstSequences.getOrDefault(account.index(), 0L));
     }
 }

@@ -56,28 +56,47 @@ public final class MemberClient implements AutoCloseable {
         Directory.Account account = resolveTradingAccount(order.account());
         int contract = directory.resolveContract(order.contract()).index();
         long price = WireDecimals.encodePrice(order.price());
-        return agent.getRouter().submitRequest(account, /* isNewOrder= */ true, current -> agent.submitNewOrder(current, order, core -> core.sendOrder(current.gateway(),
-                        account.index(),
-                        order.orderId(),
-                        contract,
-                        order.side(),
-                        order.effect(),
-                        order.quantity(),
-                        price,
-                        order.timeInForce())));
+        return agent.getRouter()
+                .submitRequest(
+                        account,
+                        /* isNewOrder= */ true,
+                        current -> agent.submitNewOrder(
+                                current,
+                                order,
+                                core -> core.sendOrder(
+                                        current.gateway(),
+                                        account.index(),
+                                        order.orderId(),
+                                        contract,
+                                        order.side(),
+                                        order.effect(),
+                                        order.quantity(),
+                                        price,
+                                        order.timeInForce())));
     }
 
     public CompletableFuture<OrderEvent> cancelOrder(String accountName, long orderId) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current -> agent.submitCancel(current, orderId, core -> core.sendCancel(current.gateway(), account.index(), orderId)));
+        return agent.getRouter()
+                .submitRequest(
+                        account,
+                        /* isNewOrder= */ false,
+                        current -> agent.submitCancel(
+                                current,
+                                orderId,
+                                core -> core.sendCancel(current.gateway(), account.index(), orderId)));
     }
 
     /** {@code quantity} is the new total, filled lots included. */
     public CompletableFuture<OrderEvent> replaceOrder(
             String accountName, long orderId, long quantity, BigDecimal price) {
         Directory.Account account = resolveTradingAccount(accountName);
-long wirePrice = WireDecimals.encodePrice(price);
-return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current -> agent.submitReplace(current, orderId, quantity, price, wirePrice));
+        long wirePrice = WireDecimals.encodePrice(price);
+        return agent.getRouter()
+                .submitRequest(
+                        account,
+                        /* isNewOrder= */ false,
+                        current -> agent.submitReplace(current, orderId, quantity, price, wirePrice));
     }
 
     /** Returns the blocking queries for the member's own funds, positions, live orders and statements. */
@@ -88,11 +107,18 @@ return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current
     /** Cancels the account's live orders. The future gives {@code NONE} once none of them can trade. Each has an event. */
     public CompletableFuture<Reason> cancelAllOrders(String accountName) {
         Directory.Account account = resolveTradingAccount(accountName);
-        return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current -> agent.submitMassCancel(current, core -> core.sendMassCancel(current.gateway(),
-                        account.member().index(),
-                        account.index(),
-                        /* contract= */ -1,
-                        Side.NULL_VAL)));
+        return agent.getRouter()
+                .submitRequest(
+                        account,
+                        /* isNewOrder= */ false,
+                        current -> agent.submitMassCancel(
+                                current,
+                                core -> core.sendMassCancel(
+                                        current.gateway(),
+                                        account.member().index(),
+                                        account.index(),
+                                        /* contract= */ -1,
+                                        Side.NULL_VAL)));
     }
 
     /**
@@ -109,8 +135,10 @@ return agent.getRouter().submitRequest(account, /* isNewOrder= */ false, current
                 .filter(account -> account.member().index() == member)
                 .collect(Collectors.groupingBy(
                         Directory.Account::gateway, Collectors.mapping(Directory.Account::index, Collectors.toSet())));
-        agent.getRouter().retractOrders(account -> account.member().index() == member && (accountName == null || account.name().equals(accountName)));
-return agent.submitTask(core -> accountsByGateway.entrySet().stream()
+        agent.getRouter()
+                .retractOrders(account -> account.member().index() == member
+                        && (accountName == null || account.name().equals(accountName)));
+        return agent.submitTask(core -> accountsByGateway.entrySet().stream()
                         .flatMap(selection ->
                                 core.retractOrders(selection.getKey(), member, selection.getValue()::contains).stream())
                         .toList())

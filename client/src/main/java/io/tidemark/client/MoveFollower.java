@@ -1,18 +1,17 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
-import java.util.ArrayList;
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.client.core.Directory;
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-
+import java.util.stream.IntStream;
 
 /** Follows the accounts that change their gateway: in the directory, in the routes of their requests and in the order of their events. */
 final class MoveFollower implements EventSequencer.Output {
@@ -36,7 +35,12 @@ final class MoveFollower implements EventSequencer.Output {
 
     private long reloadTimeNs = System.nanoTime() - OUTAGE_RELOAD_INTERVAL_NS;
 
-    MoveFollower(ClientCore core, DirectoryCache directory, EventProgress progress, EventListener listener, Duration requestTimeout) {
+    MoveFollower(
+            ClientCore core,
+            DirectoryCache directory,
+            EventProgress progress,
+            EventListener listener,
+            Duration requestTimeout) {
         this.core = core;
         this.directory = directory;
         this.progress = progress;
@@ -45,7 +49,8 @@ final class MoveFollower implements EventSequencer.Output {
     }
 
     void onArrival(int gateway, AccountArrivalDecoder message) {
-        Optional.ofNullable(sequencer.addArrival(gateway, message, directory.getDirectory())).ifPresent(arrivedAccounts::add);
+        Optional.ofNullable(sequencer.addArrival(gateway, message, directory.getDirectory()))
+                .ifPresent(arrivedAccounts::add);
     }
 
     /** Follows each poll of the core. */
@@ -89,7 +94,9 @@ final class MoveFollower implements EventSequencer.Output {
     /** Any one gateway may be behind, so each reload asks another. */
     private void reloadDirectory(long nowNs) {
         reloadTimeNs = nowNs;
-        int[] gateways = IntStream.range(0, core.getLayout().gatewayCount()).filter(this::isConnected).toArray();
+        int[] gateways = IntStream.range(0, core.getLayout().gatewayCount())
+                .filter(this::isConnected)
+                .toArray();
         if (gateways.length > 0) {
             core.requestDirectory(gateways[ThreadLocalRandom.current().nextInt(gateways.length)]);
         }

@@ -3,12 +3,36 @@ package io.tidemark.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.core.ClientConfig;
+import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.protocol.wire.AccountArrivalEncoder;
+import io.tidemark.protocol.wire.AccountDepartureEncoder;
+import io.tidemark.protocol.wire.AccountEventEncoder;
+import io.tidemark.protocol.wire.DirectoryEncoder;
+import io.tidemark.protocol.wire.OpenSessionDecoder;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.RequestBatchDecoder;
+import io.tidemark.protocol.wire.RequestResultEncoder;
+import io.tidemark.protocol.wire.ResumeGapEncoder;
+import io.tidemark.protocol.wire.SessionOpenedEncoder;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** Account 0 moves from gateway 0 to gateway 1, where account 1 stays. Both sessions start at position 0. */
 @Timeout(30)
 class MovingAccountTest {
-    private static final long LOST_SEQUENCE = 1L << 40;
+    private static final long LOST_SEQUENCE = 1L << 46;
 
     @AutoClose
     private final ScriptedNode source = new ScriptedNode(this::writeDirectory);
@@ -29,21 +53,26 @@ class MovingAccountTest {
         source.becomeLeader(1);
         target.becomeLeader(1);
         var connection = new FutureTask<>(() -> MemberClient.connect(
-                ClientConfig.create(List.of(source.getEndpoint()), List.of(ScriptedNode.TOKEN)), new RecordingListener()));
+                ClientConfig.create(List.of(source.getEndpoint()), List.of(ScriptedNode.TOKEN)),
+                new RecordingListener()));
         new Thread(connection).start();
         for (ScriptedNode gateway : List.of(source, target)) {
             long clientId = gateway.expectMessage(new OpenSessionDecoder()).clientId();
-            gateway.sendMessage(new SessionOpenedEncoder(), opened -> opened.nextRequestId(clientId).nextPosition(0));
+            gateway.sendMessage(
+                    new SessionOpenedEncoder(),
+                    opened -> opened.nextRequestId(clientId).nextPosition(0));
         }
         client = connection.get();
     }
 
     @Test
     void eventsOfTheTargetWaitForThoseOfTheSource() throws Exception {
-        target.sendMessageBatch(3, encodeArrival(1, /* sourcePosition= */ 2), encodeEvent(0, 2, 0), encodeEvent(1, 1, 0));
+        target.sendMessageBatch(
+                3, encodeArrival(1, /* sourcePosition= */ 2), encodeEvent(0, 2, 0), encodeEvent(1, 1, 0));
         assertThat(received.take()).isEqualTo("A1 1");
 
-        source.sendMessageBatch(2, encodeEvent(0, 1, 0), Messages.encode(new AccountDepartureEncoder(), departure -> {}));
+        source.sendMessageBatch(
+                2, encodeEvent(0, 1, 0), Messages.encode(new AccountDepartureEncoder(), departure -> {}));
 
         assertThat(List.of(received.take(), received.take())).containsExactly("A0 1", "A0 2");
         assertThat(client.getDirectory().findAccount("A0").gateway()).isEqualTo(1);
@@ -51,7 +80,8 @@ class MovingAccountTest {
 
     @Test
     void resumePointPrecedesAnEventThatWaits() throws Exception {
-        target.sendMessageBatch(3, encodeArrival(1, /* sourcePosition= */ 2), encodeEvent(0, 2, 0), encodeEvent(1, 1, 0));
+        target.sendMessageBatch(
+                3, encodeArrival(1, /* sourcePosition= */ 2), encodeEvent(0, 2, 0), encodeEvent(1, 1, 0));
         received.take();
 
         client.close();
@@ -72,14 +102,18 @@ class MovingAccountTest {
         var third = client.cancelOrder("A0", 3);
 
         for (long requestId : List.of(firstId, firstId + 1)) {
-            source.sendMessage(new RequestResultEncoder(), result -> result.requestId(requestId).reason(Reason.ACCOUNT_MOVED));
+            source.sendMessage(
+                    new RequestResultEncoder(),
+                    result -> result.requestId(requestId).reason(Reason.ACCOUNT_MOVED));
         }
 
         long requestId = target.expectMessage(new RequestBatchDecoder()).firstRequestId();
         target.sendMessageBatch(3, encodeEvent(0, 2, requestId));
         target.expectMessage(new RequestBatchDecoder());
         target.sendMessageBatch(5, encodeEvent(0, 3, requestId + 1), encodeEvent(0, 4, requestId + 2));
-        assertThat(Stream.of(first, second, third).map(response -> response.join().sequence())).containsExactly(2L, 3L, 4L);
+        assertThat(Stream.of(first, second, third)
+                        .map(response -> response.join().sequence()))
+                .containsExactly(2L, 3L, 4L);
     }
 
     @Test
@@ -100,7 +134,8 @@ class MovingAccountTest {
         source.sendMessage(new ResumeGapEncoder(), gap -> gap.nextPosition(900).accountCount(0));
         target.sendMessageBatch(2, encodeArrival(5, /* sourcePosition= */ 800), encodeEvent(0, 6, 0));
 
-        assertThat(List.of(received.take(), received.take(), received.take())).containsExactly("gap 0", "snapshot A0 7", "A0 6");
+        assertThat(List.of(received.take(), received.take(), received.take()))
+                .containsExactly("gap 0", "snapshot A0 7", "A0 6");
     }
 
     @Test
@@ -108,17 +143,23 @@ class MovingAccountTest {
         source.close();
         target.sendMessageBatch(2, encodeArrival(5, /* sourcePosition= */ 800), encodeEvent(0, 6, 0));
 
-        assertThat(List.of(received.take(), received.take(), received.take())).containsExactly("gap 0", "snapshot A0 7", "A0 6");
+        assertThat(List.of(received.take(), received.take(), received.take()))
+                .containsExactly("gap 0", "snapshot A0 7", "A0 6");
     }
 
     private static byte[] encodeEvent(int account, long sequence, long requestId) {
-        return Messages.encode(new AccountEventEncoder(), event -> event.account(account).sequence(sequence).requestId(requestId));
+        return Messages.encode(
+                new AccountEventEncoder(),
+                event -> event.account(account).sequence(sequence).requestId(requestId));
     }
 
     private static byte[] encodeArrival(long lastSequence, long sourcePosition) {
         return Messages.encode(
                 new AccountArrivalEncoder(),
-                arrival -> arrival.lastSequence(lastSequence).sourcePosition(sourcePosition).longLots(7).moveCount(1));
+                arrival -> arrival.lastSequence(lastSequence)
+                        .sourcePosition(sourcePosition)
+                        .longLots(7)
+                        .moveCount(1));
     }
 
     private void writeDirectory(DirectoryEncoder directory) {
@@ -148,7 +189,8 @@ class MovingAccountTest {
 
         @Override
         public void onSnapshot(AccountSnapshot snapshot) {
-            received.add("snapshot " + snapshot.account() + " " + snapshot.positions().get(0).longLots());
+            received.add("snapshot " + snapshot.account() + " "
+                    + snapshot.positions().get(0).longLots());
         }
     }
 }

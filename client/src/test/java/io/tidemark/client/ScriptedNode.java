@@ -101,11 +101,13 @@ final class ScriptedNode implements AutoCloseable {
     }
 
     void sendMessageBatch(long nextPosition, byte[]... messages) {
-byte[] header = Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition));
-sendFrame(lastSource, Stream.concat(Stream.of(header), Stream.of(messages)).toArray(byte[][]::new));
-}
+        byte[] header = Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition));
+        sendFrame(
+                lastSource,
+                Stream.concat(Stream.of(header), Stream.of(messages)).toArray(byte[][]::new));
+    }
 
-/** Sends one batch with an event of account 0 for each of {@code sequences}. */
+    /** Sends one batch with an event of account 0 for each of {@code sequences}. */
     void sendEventBatch(long nextPosition, long... sequences) {
         List<byte[]> messages = new ArrayList<>();
         messages.add(Messages.encode(new EventBatchEncoder(), batch -> batch.nextPosition(nextPosition)));

@@ -157,7 +157,9 @@ public final class ChangeSubjects {
         }
         boolean affectsParties = update instanceof ReferenceUpdate.AddMember
                 || update instanceof ReferenceUpdate.AddAccount
-                || update instanceof ReferenceUpdate.RegroupingUpdate || update instanceof ReferenceUpdate.SetAccountGateway || update instanceof ReferenceUpdate.SetDefaultLimit
+                || update instanceof ReferenceUpdate.RegroupingUpdate
+                || update instanceof ReferenceUpdate.SetAccountGateway
+                || update instanceof ReferenceUpdate.SetDefaultLimit
                 || update instanceof ReferenceUpdate.SetLimitOverride;
         return List.of(affectsParties ? PARTIES : MARGIN_TERMS);
     }

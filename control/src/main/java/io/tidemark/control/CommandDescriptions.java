@@ -78,10 +78,10 @@ public final class CommandDescriptions {
                             ? "no group"
                             : "group " + formatName(change.group()));
         } else if (command instanceof Command.MoveAccount move) {
-return "Move account " + formatName(move.account()) + " to gateway " + move.gateway();
-} else if (command instanceof Command.MoveAllAccounts move) {
-return "Move all accounts of gateway " + move.sourceGateway() + " to gateway " + move.gateway();
-} else if (command instanceof Command.AddMember addition) {
+            return "Move account " + formatName(move.account()) + " to gateway " + move.gateway();
+        } else if (command instanceof Command.MoveAllAccounts move) {
+            return "Move all accounts of gateway " + move.sourceGateway() + " to gateway " + move.gateway();
+        } else if (command instanceof Command.AddMember addition) {
             return "Add member " + formatName(addition.member());
         } else if (command instanceof Command.SetMemberToken token) {
             return "Replace the token of member " + formatName(token.member());

@@ -123,11 +123,11 @@ public final class CommandPlanner {
     }
 
     /** Plans the last step of a valid {@code MoveCommand}. */
-public ChangePlan planMove(List<ReferenceUpdate.SetAccountGateway> updates) {
-return planUpdates(updates);
-}
+    public ChangePlan planMove(List<ReferenceUpdate.SetAccountGateway> updates) {
+        return planUpdates(updates);
+    }
 
-private ChangePlan planRegrouping(Command.SetGroup command) {
+    private ChangePlan planRegrouping(Command.SetGroup command) {
         ReferenceData data = settings.getReferenceData();
         int account = data.requireAccount(command.account());
         String group = Objects.requireNonNullElse(command.group(), "");
@@ -194,7 +194,8 @@ private ChangePlan planRegrouping(Command.SetGroup command) {
                 .anyMatch(update -> update instanceof ReferenceUpdate.AddMember
                         || update instanceof ReferenceUpdate.AddAccount
                         || update.isListing()
-                        || update instanceof ReferenceUpdate.HedgeUpdate || update instanceof ReferenceUpdate.SetAccountGateway
+                        || update instanceof ReferenceUpdate.HedgeUpdate
+                        || update instanceof ReferenceUpdate.SetAccountGateway
                         || update instanceof ReferenceUpdate.RegroupingUpdate);
         return new ChangePlan(
                 isOrdered ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());

@@ -203,8 +203,8 @@ public final class RecentDecisions {
         } else if (command instanceof Command.SetGroup change) {
             return List.of("group of account " + change.account());
         } else if (command instanceof Command.MoveAccount move) {
-return List.of("gateway of account " + move.account());
-} else if (command instanceof Command.HedgeCommand change) {
+            return List.of("gateway of account " + move.account());
+        } else if (command instanceof Command.HedgeCommand change) {
             return List.of(HedgeUpdates.describeSetting(change));
         } else if (command instanceof Command.SetMemberToken token) {
             return List.of("token of member " + token.member());

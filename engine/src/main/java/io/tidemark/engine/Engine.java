@@ -1,6 +1,5 @@
 package io.tidemark.engine;
 
-import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import io.tidemark.engine.book.BookDepths;
 import io.tidemark.engine.book.BookOrder;
 import io.tidemark.engine.book.BookOrderPool;
@@ -74,6 +73,7 @@ import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RegroupingProbeDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RelayedCancelEncoder;
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import io.tidemark.protocol.wire.RemovalAckEncoder;
 import io.tidemark.protocol.wire.RemovalProbeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
@@ -136,8 +136,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final BulkCancels cancels;
     private final LimitCancels limitCancels;
     private final DayCloser dayCloser;
-private final LastOrderIds lastOrderIds;
-private final int engineGroup;
+    private final LastOrderIds lastOrderIds;
+    private final int engineGroup;
     private final DirectCancels directCancels;
     private final DeskOrders deskOrders;
     private final Corrections corrections;
@@ -212,8 +212,8 @@ private final int engineGroup;
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
         limitCancels = new LimitCancels(settings, pool, orders, deskOrders, selected, matcher, pacer, writer);
         engineGroup = layout.getEngineGroup(index);
-lastOrderIds = new LastOrderIds(exchange.referenceData().getAccountCount());
-dayCloser = new DayCloser(
+        lastOrderIds = new LastOrderIds(exchange.referenceData().getAccountCount());
+        dayCloser = new DayCloser(
                 index, layout.gatewayCount(), settings, cancels, marks, reporter, suspendedContracts, outbox);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
     }
@@ -375,8 +375,13 @@ dayCloser = new DayCloser(
                         listReservations().stream().anyMatch(reservation -> reservation.account() == probe.account());
                 RegroupingProbes.forwardProbe(probe, isBusy, layout, writer);
             }
-            case ReleaseAccountDecoder.TEMPLATE_ID -> lastOrderIds.respondToRelease(sourceGroup, engineGroup, Messages.wrapDecoder(new ReleaseAccountDecoder(), buffer, offset), writer);
-case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
+            case ReleaseAccountDecoder.TEMPLATE_ID ->
+                lastOrderIds.respondToRelease(
+                        sourceGroup,
+                        engineGroup,
+                        Messages.wrapDecoder(new ReleaseAccountDecoder(), buffer, offset),
+                        writer);
+            case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
             case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
                 enableCancelOnDisconnect(
                         sourceGroup,
@@ -444,7 +449,7 @@ case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(ne
         directCancels.writeSnapshot(output);
         reservations.writeSnapshot(output);
         earlyCancels.writeSnapshot(output);
-lastOrderIds.writeSnapshot(output);
+        lastOrderIds.writeSnapshot(output);
         limitCancels.writeSnapshot(output);
         corrections.writeSnapshot(output);
     }
@@ -471,7 +476,7 @@ lastOrderIds.writeSnapshot(output);
         directCancels.readSnapshot(input);
         reservations.readSnapshot(input);
         earlyCancels.readSnapshot(input);
-lastOrderIds.readSnapshot(input);
+        lastOrderIds.readSnapshot(input);
         limitCancels.readSnapshot(input);
         corrections.readSnapshot(input, orders);
     }
@@ -541,8 +546,8 @@ lastOrderIds.readSnapshot(input);
                     UsersImportedDecoder.TEMPLATE_ID -> settings.applyUserMessage(buffer, offset);
             case CloseDayDecoder.TEMPLATE_ID -> {
                 corrections.expireCorrections();
-lastOrderIds.onDayClosed();
-dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
+                lastOrderIds.onDayClosed();
+                dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
                         .tradingDay());
             }
             case DayClosedDecoder.TEMPLATE_ID ->
@@ -582,9 +587,9 @@ dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
         order.setCancelsOnDisconnect(message.cancelOnDisconnectRaw() == Flag.TRUE.value());
         Reason cancelReason = directCancels.checkOrder(order);
         Reason endReason = checkEpochAndDay(order);
-if (endReason == Reason.NONE) {
-lastOrderIds.recordOrder(order.getAccount(), message.orderId());
-}
+        if (endReason == Reason.NONE) {
+            lastOrderIds.recordOrder(order.getAccount(), message.orderId());
+        }
         if (DeskOrderIds.isDeskOrder(message.reservableRequestId())) {
             boolean isCancelled = earlyCancels.takeCancel(gateway, order.getKey()) && endReason == Reason.NONE;
             corrections.onOrder(

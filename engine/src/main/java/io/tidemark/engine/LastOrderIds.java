@@ -1,14 +1,13 @@
 package io.tidemark.engine;
 
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AccountReleasedEncoder;
-import java.util.Arrays;
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import io.tidemark.protocol.MessageWriter;
-import io.tidemark.protocol.wire.ReleaseAccountDecoder;
-import io.tidemark.protocol.base.Snapshots;
-
+import java.util.Arrays;
 
 /** The id of each account's last order on this trading day. It outlasts a lost gateway, so the account's next one can refuse a repetition. */
 final class LastOrderIds {

@@ -185,16 +185,16 @@ public final class FixAcceptor {
     }
 
     /** Returns the lowest id of an order or a request so far. */
-public long getLastRequestId() {
-return orderRequests.getLastRequestId();
-}
+    public long getLastRequestId() {
+        return orderRequests.getLastRequestId();
+    }
 
-/** Continues below {@code lastUsedId}, because an account has arrived whose earlier orders have ids down to that. */
-public void skipRequestIds(long lastUsedId) {
-orderRequests.skipRequestIds(lastUsedId);
-}
+    /** Continues below {@code lastUsedId}, because an account has arrived whose earlier orders have ids down to that. */
+    public void skipRequestIds(long lastUsedId) {
+        orderRequests.skipRequestIds(lastUsedId);
+    }
 
-public void onDayClosed() {
+    public void onDayClosed() {
         sessions.startNextDay();
         orderRequests.onDayClosed(sender.getWallTimeMs());
     }

@@ -41,7 +41,8 @@ final class DeskOrderDispatcher {
         }
         if (account.isReleased || settings.getReferenceData().isRegrouping(account.index)) {
             // Only a correction that has timed out can coincide with that.
-            engines.sendRefusal(engineGroup, order.orderId(), account.isReleased ? Reason.ACCOUNT_MOVED : Reason.ACCOUNT_REGROUPED);
+            engines.sendRefusal(
+                    engineGroup, order.orderId(), account.isReleased ? Reason.ACCOUNT_MOVED : Reason.ACCOUNT_REGROUPED);
             return;
         }
         var request = new Request();

@@ -2,8 +2,6 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.Messages.wrapDecoder;
 
-import io.tidemark.gateway.move.MoveNotices;
-import io.tidemark.gateway.move.MovingAccounts;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.escrow.policy.OpeningAllocation;
@@ -15,6 +13,8 @@ import io.tidemark.gateway.credit.MissPredictor;
 import io.tidemark.gateway.credit.RequestForwarder;
 import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.lifecycle.OrderLifecycle;
+import io.tidemark.gateway.move.MoveNotices;
+import io.tidemark.gateway.move.MovingAccounts;
 import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.prefetch.Prefetcher;
 import io.tidemark.gateway.prefetch.StateLoader;
@@ -68,7 +68,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final ControlMessages controlMessages;
     private final RequestForwarder forwarder;
     private final MovingAccounts moves;
-private final GatewayReader reader;
+    private final GatewayReader reader;
     private final GatewaySnapshot snapshot;
 
     private final OrderFilledDecoder filled = new OrderFilledDecoder();
@@ -100,8 +100,18 @@ private final GatewayReader reader;
         claimPoller = new ClaimPoller(core.holder, core.accounts, path.parkedRequests, closes.claims);
         var deskDispatcher = new DeskOrderDispatcher(
                 core.settings, core.accounts, core.contracts, core.engines, path.parkedRequests);
-        moves = new MovingAccounts(index, layout, core.settings, core.accounts, core.positions, closes.changes, cancels.massCancels, path.fixAcceptor, new MoveNotices(core.counters, listener), core.writer);
-var operatorChanges = new OperatorChanges(core, closes, path, cancels, moves);
+        moves = new MovingAccounts(
+                index,
+                layout,
+                core.settings,
+                core.accounts,
+                core.positions,
+                closes.changes,
+                cancels.massCancels,
+                path.fixAcceptor,
+                new MoveNotices(core.counters, listener),
+                core.writer);
+        var operatorChanges = new OperatorChanges(core, closes, path, cancels, moves);
         controlMessages =
                 new ControlMessages(core, closes, path, cancels, claimPoller, deskDispatcher, operatorChanges);
         var missPredictor =
@@ -204,11 +214,11 @@ var operatorChanges = new OperatorChanges(core, closes, path, cancels, moves);
     }
 
     /** Returns whether {@code account} is here, has been, or is about to be. */
-public boolean knowsAccount(int account) {
-return core.accounts.findAccount(account) != null;
-}
+    public boolean knowsAccount(int account) {
+        return core.accounts.findAccount(account) != null;
+    }
 
-public boolean hasFixSessions() {
+    public boolean hasFixSessions() {
         return path.fixAcceptor.hasSessions();
     }
 
@@ -318,7 +328,7 @@ public boolean hasFixSessions() {
         cancels.oversizedOrders.endEntry(core.clock.getNowNs());
         core.relayedCancels.endEntry(core.clock.getNowNs());
         moves.endEntry();
-cancels.scan.endEntry();
+        cancels.scan.endEntry();
         cancels.confirmations.sendProbes();
         closes.reserves.resizeScheduledReserves();
         closes.reviews.runPassBatch();

@@ -12,14 +12,19 @@ final class GatewaySnapshot {
     private final CloseComponents closes;
     private final PathComponents path;
     private final CancelComponents cancels;
-private final MovingAccounts moves;
+    private final MovingAccounts moves;
 
-    GatewaySnapshot(CoreComponents core, CloseComponents closes, PathComponents path, CancelComponents cancels, MovingAccounts moves) {
+    GatewaySnapshot(
+            CoreComponents core,
+            CloseComponents closes,
+            PathComponents path,
+            CancelComponents cancels,
+            MovingAccounts moves) {
         this.core = core;
         this.closes = closes;
         this.path = path;
         this.cancels = cancels;
-this.moves = moves;
+        this.moves = moves;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -55,7 +60,7 @@ this.moves = moves;
         core.relayedCancels.writeSnapshot(output);
         cancels.oversizedOrders.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
-moves.writeSnapshot(output);
+        moves.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -92,6 +97,6 @@ moves.writeSnapshot(output);
         core.relayedCancels.readSnapshot(input);
         cancels.oversizedOrders.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
-moves.readSnapshot(input);
+        moves.readSnapshot(input);
     }
 }

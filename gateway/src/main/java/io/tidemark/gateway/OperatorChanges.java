@@ -2,9 +2,7 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.Messages.wrapDecoder;
 
-import io.tidemark.protocol.wire.MovedPositionDecoder;
 import io.tidemark.gateway.move.MovingAccounts;
-import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.protocol.Messages;
@@ -19,11 +17,13 @@ import io.tidemark.protocol.wire.DayClosedEncoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
 import io.tidemark.protocol.wire.UserRemovalDecoder;
 import io.tidemark.protocol.wire.UserUpdateDecoder;
@@ -42,14 +42,19 @@ final class OperatorChanges {
     private final CloseComponents closes;
     private final PathComponents path;
     private final CancelComponents cancels;
-private final MovingAccounts moves;
+    private final MovingAccounts moves;
 
-    OperatorChanges(CoreComponents core, CloseComponents closes, PathComponents path, CancelComponents cancels, MovingAccounts moves) {
+    OperatorChanges(
+            CoreComponents core,
+            CloseComponents closes,
+            PathComponents path,
+            CancelComponents cancels,
+            MovingAccounts moves) {
         this.core = core;
         this.closes = closes;
         this.path = path;
         this.cancels = cancels;
-this.moves = moves;
+        this.moves = moves;
     }
 
     void onMessage(int sourceGroup, DirectBuffer buffer, int offset) {
@@ -83,9 +88,11 @@ this.moves = moves;
                 core.margins.onOperatorMark(buffer, offset);
                 reviewStaleReserves();
             }
-            case ReleaseAccountDecoder.TEMPLATE_ID -> moves.onReleaseRequest(wrapDecoder(new ReleaseAccountDecoder(), buffer, offset));
-case MovedPositionDecoder.TEMPLATE_ID -> moves.onMovedPosition(wrapDecoder(new MovedPositionDecoder(), buffer, offset));
-case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
+            case ReleaseAccountDecoder.TEMPLATE_ID ->
+                moves.onReleaseRequest(wrapDecoder(new ReleaseAccountDecoder(), buffer, offset));
+            case MovedPositionDecoder.TEMPLATE_ID ->
+                moves.onMovedPosition(wrapDecoder(new MovedPositionDecoder(), buffer, offset));
+            case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), buffer, offset));
             case ChangeEndDecoder.TEMPLATE_ID -> {
                 long changeNumber =
                         wrapDecoder(new ChangeEndDecoder(), buffer, offset).changeNumber();
@@ -107,7 +114,7 @@ case CloseDayDecoder.TEMPLATE_ID -> closeDay(wrapDecoder(new CloseDayDecoder(), 
         cancels.oversizedOrders.onUpdates(updates, core.settings.getReferenceData());
         core.accounts.applySettings();
         closes.changes.applyTerms(core.settings.getReferenceData());
-moves.onUpdates(updates, previous);
+        moves.onUpdates(updates, previous);
         for (ReferenceUpdate update : updates) {
             if (update instanceof ReferenceUpdate.BeginRegrouping start) {
                 cancels.massCancels.cancelBlockedOrders(

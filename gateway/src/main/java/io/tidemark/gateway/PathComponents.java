@@ -1,7 +1,5 @@
 package io.tidemark.gateway;
 
-import io.tidemark.gateway.state.AccountState;
-import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.fix.FixAcceptor;
 import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.gateway.cancel.EarlyRemovals;
@@ -19,6 +17,8 @@ import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.lifecycle.OrderLifecycle;
 import io.tidemark.gateway.lifecycle.PositionExpiries;
 import io.tidemark.gateway.order.RetractedOrders;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.reference.ReferenceData;
@@ -37,7 +37,8 @@ final class PathComponents {
     final PositionExpiries expiredPositions;
 
     PathComponents(int index, CoreComponents core, CloseComponents closes, GatewayListener listener) {
-        fixAcceptor = new FixAcceptor(index, new FixLookup(core.settings, core.accounts, core.orders), listener::getFixConnection);
+        fixAcceptor = new FixAcceptor(
+                index, new FixLookup(core.settings, core.accounts, core.orders), listener::getFixConnection);
         events = new EventWriter(core.contracts, core.counters, listener, fixAcceptor);
         lifecycle = new OrderLifecycle(
                 core.accounts,
@@ -70,12 +71,13 @@ final class PathComponents {
                 core.settings, core.accounts, core.positions, core.orders, closes.reserves, events);
     }
 
-    private record FixLookup(ExchangeSettings settings, AccountStates accounts, OrderTable orders) implements GatewayLookup {
-@Override
-public boolean takesOrders(int account) {
-AccountState state = accounts.findAccount(account);
-return state != null && !state.isReleased;
-}
+    private record FixLookup(ExchangeSettings settings, AccountStates accounts, OrderTable orders)
+            implements GatewayLookup {
+        @Override
+        public boolean takesOrders(int account) {
+            AccountState state = accounts.findAccount(account);
+            return state != null && !state.isReleased;
+        }
 
         @Override
         public ReferenceData getReferenceData() {

@@ -2,7 +2,6 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.RequestFields.hasValidEnums;
 
-import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.cancel.Cancellations;
 import io.tidemark.gateway.cancel.MassCancels;
 import io.tidemark.gateway.check.LoadShedder;
@@ -13,6 +12,7 @@ import io.tidemark.gateway.prefetch.Prefetcher;
 import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
+import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestDispatcher {
     private final ExchangeSettings settings;
     private final AccountStates accounts;
-private final OrderTable orders;
+    private final OrderTable orders;
     private final LoadShedder shedder;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
@@ -67,7 +67,7 @@ private final OrderTable orders;
         deduplicator = core.deduplicator;
         settings = core.settings;
         accounts = core.accounts;
-orders = core.orders;
+        orders = core.orders;
         shedder = path.shedder;
         parkedRequests = path.parkedRequests;
         retractedOrders = path.retractedOrders;
@@ -107,9 +107,11 @@ orders = core.orders;
             case CancelOrderDecoder.TEMPLATE_ID -> {
                 AccountState account = resolveAccount(
                         Messages.wrapDecoder(cancel, buffer, offset).account(), clientId, requestId);
-if (account != null && account.isReleased && orders.findOrder(account.index, cancel.orderId()) == null) {
-reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
-} else if (account != null) {
+                if (account != null
+                        && account.isReleased
+                        && orders.findOrder(account.index, cancel.orderId()) == null) {
+                    reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
+                } else if (account != null) {
                     cancellations.cancelOrder(account, cancel.orderId(), requestId);
                 }
             }
@@ -162,9 +164,11 @@ reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
         if (account != null && !request.isReplace && retractedOrders.checkOrder(account, clientId, requestId)) {
             // The result of the mass cancel that replaces the order in the client's retransmissions.
             reportResult(clientId, requestId, Reason.UNKNOWN_CONTRACT);
-} else if (account != null && account.isReleased && (!request.isReplace || orders.findOrder(accountIndex, request.orderId) == null)) {
-reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
-} else if (account != null
+        } else if (account != null
+                && account.isReleased
+                && (!request.isReplace || orders.findOrder(accountIndex, request.orderId) == null)) {
+            reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
+        } else if (account != null
                 && !shedder.tryShedRequest(request, account)
                 && !parkedRequests.decideOrPark(request, account)) {
             request = new Request();

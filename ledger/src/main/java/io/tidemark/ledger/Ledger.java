@@ -1,7 +1,5 @@
 package io.tidemark.ledger;
 
-import io.tidemark.protocol.wire.AccountReleasedDecoder;
-import io.tidemark.protocol.wire.MovedPositionDecoder;
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
 import io.tidemark.escrow.batch.BatchScheduler;
@@ -61,6 +59,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.user.UserStore;
+import io.tidemark.protocol.wire.AccountReleasedDecoder;
 import io.tidemark.protocol.wire.ArchiveCheckpointDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
@@ -85,6 +84,7 @@ import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkConfirmationDecoder;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.PollAgesDecoder;
@@ -193,7 +193,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         transfers.setAppliedListener(recorder::addTransfer);
         settlement.expiredPositions.setFillListener(recorder::addFill);
         review = new SettlementReview(shard, marks, feedMonitor, members, settlement);
-        receiver = new ChangeReceiver(shard, marks, members, corrector, limits, settlement, monitor, termsCredits, confirmations);
+        receiver = new ChangeReceiver(
+                shard, marks, members, corrector, limits, settlement, monitor, termsCredits, confirmations);
         authority = new ChangeAuthority(
                 shard,
                 new CommandPlanner(shard.layout, shard.settings, marks::getPrice, settlement::getTradingDay),
@@ -387,8 +388,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
             case AccountReleasedDecoder.TEMPLATE_ID -> authority.onAccountReleased(buffer, offset);
-case MovedPositionDecoder.TEMPLATE_ID -> authority.onMovedPosition(buffer, offset);
-case RegroupingStatusDecoder.TEMPLATE_ID ->
+            case MovedPositionDecoder.TEMPLATE_ID -> authority.onMovedPosition(buffer, offset);
+            case RegroupingStatusDecoder.TEMPLATE_ID ->
                 authority.onRegroupingStatus(Messages.wrapDecoder(new RegroupingStatusDecoder(), buffer, offset));
             case CorrectionResultDecoder.TEMPLATE_ID ->
                 authority.onCorrectionResult(

@@ -1,16 +1,15 @@
 package io.tidemark.reference;
 
-import java.util.Arrays;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.reference.model.Handover;
 import java.io.DataInput;
 import java.io.DataOutput;
-import io.tidemark.reference.model.Handover;
 import java.io.IOException;
-import java.util.stream.IntStream;
+import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.tidemark.protocol.base.Snapshots;
-
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The accounts that have changed their gateway. A copy shares its table until either changes. */
 final class GatewayChanges {
@@ -64,7 +63,8 @@ final class GatewayChanges {
     private void setPlacement(int account, Placement placement) {
         int length = placementsByAccount.length;
         if (isShared || account >= length) {
-            placementsByAccount = Arrays.copyOf(placementsByAccount, account < length ? length : Math.max(account + 1, 2 * length));
+            placementsByAccount =
+                    Arrays.copyOf(placementsByAccount, account < length ? length : Math.max(account + 1, 2 * length));
             isShared = false;
         }
         placementsByAccount[account] = placement;

@@ -46,7 +46,7 @@ public final class ReferenceData {
     final TradingStatus tradingStatus;
     final HedgeHistory hedgeHistory;
     final GroupChanges groupChanges;
-final GatewayChanges gatewayChanges;
+    final GatewayChanges gatewayChanges;
     private final List<Product> products;
     private final List<Contract> contracts;
     private final List<Member> members;
@@ -76,7 +76,7 @@ final GatewayChanges gatewayChanges;
         tradingStatus = builder.tradingStatus.copy();
         hedgeHistory = builder.hedgeHistory.copy();
         groupChanges = builder.groupChanges.copy();
-gatewayChanges = builder.gatewayChanges.copy();
+        gatewayChanges = builder.gatewayChanges.copy();
         refusals = tradingStatus.listRefusals(contracts);
         ownerEngines = new int[products.size()];
         for (int contract = contracts.size() - 1; contract >= 0; contract--) {
@@ -295,20 +295,20 @@ gatewayChanges = builder.gatewayChanges.copy();
 
     public int getAccountGateway(int account) {
         GatewayChanges.Placement placement = gatewayChanges.findPlacement(account);
-return placement == null ? accounts.getGateway(account) : placement.gateway();
-}
+        return placement == null ? accounts.getGateway(account) : placement.gateway();
+    }
 
-/** Returns how often the account has changed its gateway. */
-public int getMoveCount(int account) {
-GatewayChanges.Placement placement = gatewayChanges.findPlacement(account);
-return placement == null ? 0 : placement.moveCount();
-}
+    /** Returns how often the account has changed its gateway. */
+    public int getMoveCount(int account) {
+        GatewayChanges.Placement placement = gatewayChanges.findPlacement(account);
+        return placement == null ? 0 : placement.moveCount();
+    }
 
-/** Returns the first sequence number of the account since its latest move from a lost gateway, or 1. */
-public long getFirstSequence(int account) {
-GatewayChanges.Placement placement = gatewayChanges.findPlacement(account);
-return placement == null ? 1 : placement.firstSequence();
-}
+    /** Returns the first sequence number of the account since its latest move from a lost gateway, or 1. */
+    public long getFirstSequence(int account) {
+        GatewayChanges.Placement placement = gatewayChanges.findPlacement(account);
+        return placement == null ? 1 : placement.firstSequence();
+    }
 
     /** Returns the index of the account's group, or {@link #NO_GROUP}. */
     public int getAccountGroup(int account) {

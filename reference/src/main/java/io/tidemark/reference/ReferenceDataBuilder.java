@@ -35,7 +35,7 @@ public final class ReferenceDataBuilder {
     final TradingStatus tradingStatus;
     final HedgeHistory hedgeHistory;
     final GroupChanges groupChanges;
-final GatewayChanges gatewayChanges;
+    final GatewayChanges gatewayChanges;
     AccountTable accounts;
     int gatewayCount;
     int engineCount;
@@ -51,7 +51,7 @@ final GatewayChanges gatewayChanges;
         tradingStatus = new TradingStatus();
         hedgeHistory = new HedgeHistory();
         groupChanges = new GroupChanges();
-gatewayChanges = new GatewayChanges();
+        gatewayChanges = new GatewayChanges();
     }
 
     ReferenceDataBuilder(ReferenceData source) {
@@ -63,7 +63,7 @@ gatewayChanges = new GatewayChanges();
         tradingStatus = source.tradingStatus.copy();
         hedgeHistory = source.hedgeHistory.copy();
         groupChanges = source.groupChanges.copy();
-gatewayChanges = source.gatewayChanges.copy();
+        gatewayChanges = source.gatewayChanges.copy();
         products.addAll(source.getProducts());
         contracts.addAll(source.getContracts());
         members.addAll(source.getMembers());

@@ -29,7 +29,8 @@ public final class ReferenceDataCodec {
     /** A snapshot passes {@code opening}, which {@link #read} needs too. It omits those accounts, and has the trading status. */
     public static void write(ReferenceData data, @Nullable ReferenceData opening, DataOutput output)
             throws IOException {
-        boolean hasHistory = opening != null && (!data.hedgeHistory.isEmpty() || data.hasGroupChanges() || !data.gatewayChanges.isEmpty());
+        boolean hasHistory = opening != null
+                && (!data.hedgeHistory.isEmpty() || data.hasGroupChanges() || !data.gatewayChanges.isEmpty());
         boolean hasMarkTerms = hasHistory || !data.getProducts().stream().allMatch(Product::hasDefaultMarkTerms);
         int versionWithoutHistory = hasMarkTerms ? MARK_TERMS_VERSION : VERSION;
         output.writeByte(hasHistory ? HISTORY_VERSION : versionWithoutHistory);
@@ -72,7 +73,7 @@ public final class ReferenceDataCodec {
         if (hasHistory) {
             data.hedgeHistory.writeTo(output);
             data.groupChanges.writeTo(output);
-data.gatewayChanges.writeTo(output);
+            data.gatewayChanges.writeTo(output);
         }
     }
 
@@ -103,7 +104,7 @@ data.gatewayChanges.writeTo(output);
         if (version == HISTORY_VERSION) {
             builder.hedgeHistory.restoreFrom(input);
             builder.groupChanges.restoreFrom(input);
-builder.gatewayChanges.restoreFrom(input);
+            builder.gatewayChanges.restoreFrom(input);
         }
         return builder.build();
     }

@@ -1,9 +1,9 @@
 package io.tidemark.reference;
 
-import io.tidemark.reference.model.Handover;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.Handover;
 import io.tidemark.reference.model.LimitScope;
 import io.tidemark.reference.model.Member;
 import io.tidemark.reference.model.Product;
@@ -140,14 +140,14 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Moves an account to {@code gateway}, once none of its orders can trade and every shard has all of its fills. */
-record SetAccountGateway(int account, int gateway, Handover handover) implements ReferenceUpdate {
-@Override
-public void applyTo(ReferenceDataBuilder builder) {
-builder.gatewayChanges.moveAccount(account, gateway, handover);
-}
-}
+    record SetAccountGateway(int account, int gateway, Handover handover) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.gatewayChanges.moveAccount(account, gateway, handover);
+        }
+    }
 
-/** Sets a product's margin rate, in units of 10<sup>-4</sup>. */
+    /** Sets a product's margin rate, in units of 10<sup>-4</sup>. */
     record SetMarginRate(String product, long marginRate) implements ReferenceUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {

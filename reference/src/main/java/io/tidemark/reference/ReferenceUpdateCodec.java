@@ -1,6 +1,5 @@
 package io.tidemark.reference;
 
-import io.tidemark.reference.model.Handover;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceUpdate.AddAccount;
 import io.tidemark.reference.ReferenceUpdate.AddContract;
@@ -22,6 +21,7 @@ import io.tidemark.reference.ReferenceUpdate.SetPriceLimits;
 import io.tidemark.reference.ReferenceUpdate.SetProductHalt;
 import io.tidemark.reference.codec.ArrayCodec;
 import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Handover;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -56,7 +56,7 @@ final class ReferenceUpdateCodec {
     private static final int BEGIN_REGROUPING = 43;
     private static final int CHANGE_GROUP = 44;
     private static final int END_REGROUPING = 45;
-private static final int SET_ACCOUNT_GATEWAY = 60;
+    private static final int SET_ACCOUNT_GATEWAY = 60;
 
     private ReferenceUpdateCodec() {}
 
@@ -134,11 +134,11 @@ private static final int SET_ACCOUNT_GATEWAY = 60;
             output.writeByte(update instanceof ReferenceUpdate.ChangeGroup ? CHANGE_GROUP : END_REGROUPING);
             output.writeInt(update.account());
         } else if (source instanceof ReferenceUpdate.SetAccountGateway update) {
-output.writeByte(SET_ACCOUNT_GATEWAY);
-output.writeInt(update.account());
-output.writeInt(update.gateway());
-update.handover().writeTo(output);
-} else if (source instanceof ReferenceUpdate.SetSpread update) {
+            output.writeByte(SET_ACCOUNT_GATEWAY);
+            output.writeInt(update.account());
+            output.writeInt(update.gateway());
+            update.handover().writeTo(output);
+        } else if (source instanceof ReferenceUpdate.SetSpread update) {
             output.writeByte(SET_SPREAD);
             output.writeInt(update.index());
             ReferenceDataCodec.writeSpread(update.spread(), output);
@@ -185,8 +185,9 @@ update.handover().writeTo(output);
             case BEGIN_REGROUPING -> new ReferenceUpdate.BeginRegrouping(input.readInt(), input.readUTF());
             case CHANGE_GROUP -> new ReferenceUpdate.ChangeGroup(input.readInt());
             case END_REGROUPING -> new ReferenceUpdate.EndRegrouping(input.readInt());
-            case SET_ACCOUNT_GATEWAY -> new ReferenceUpdate.SetAccountGateway(input.readInt(), input.readInt(), Handover.readFrom(input));
-case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
+            case SET_ACCOUNT_GATEWAY ->
+                new ReferenceUpdate.SetAccountGateway(input.readInt(), input.readInt(), Handover.readFrom(input));
+            case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };
     }

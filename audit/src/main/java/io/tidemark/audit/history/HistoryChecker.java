@@ -2,7 +2,6 @@ package io.tidemark.audit.history;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.reference.model.Handover;
 import io.tidemark.audit.ideal.IdealMarks;
 import io.tidemark.audit.log.ClusterChecker;
 import io.tidemark.audit.promise.AccountEventChecker;
@@ -17,6 +16,7 @@ import io.tidemark.protocol.Money;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.model.Handover;
 import io.tidemark.workload.history.HistoryRow;
 import io.tidemark.workload.history.HistoryType;
 import java.util.ArrayList;
@@ -63,7 +63,7 @@ public final class HistoryChecker implements Consumer<HistoryRow> {
         final UnansweredRequests<HistoryRow> requests = new UnansweredRequests<>(Function.identity());
 
         /** By the range of their sequence numbers, of which a move from a lost gateway starts a new one. */
-final Map<Integer, AccountEventChecker> eventsByRange = new TreeMap<>();
+        final Map<Integer, AccountEventChecker> eventsByRange = new TreeMap<>();
 
         boolean hasSentRequest;
 
@@ -106,14 +106,16 @@ final Map<Integer, AccountEventChecker> eventsByRange = new TreeMap<>();
     public void checkAgainstLogs(ClusterChecker logs) {
         new TreeMap<>(accounts).forEach((name, account) -> {
             List<AccountEventChecker> logged = logs.listEventStreams(name);
-for (AccountEventChecker events : account.eventsByRange.values()) {
-events.checkAgainstLogs(logged);
-checkStart(account);
-// A client drops the last events of a lost gateway.
-if (logged.stream().allMatch(stream -> Handover.toRange(stream.getFirstSequence()) <= Handover.toRange(events.getFirstSequence()))) {
-logged.forEach(stream -> checkEnd(name, account, stream.findLoggedFill(events.getNextSequence())));
-}
-}
+            for (AccountEventChecker events : account.eventsByRange.values()) {
+                events.checkAgainstLogs(logged);
+                checkStart(account);
+                // A client drops the last events of a lost gateway.
+                if (logged.stream()
+                        .allMatch(stream -> Handover.toRange(stream.getFirstSequence())
+                                <= Handover.toRange(events.getFirstSequence()))) {
+                    logged.forEach(stream -> checkEnd(name, account, stream.findLoggedFill(events.getNextSequence())));
+                }
+            }
         });
         transferredCents.forEach((transfer, cents) -> {
             if (!logs.mayHaveApplied(transfer, cents)) {
@@ -197,13 +199,13 @@ logged.forEach(stream -> checkEnd(name, account, stream.findLoggedFill(events.ge
             return;
         }
         long sequence = Math.max(1, row.sequence());
-AccountEventChecker events = account.eventsByRange.get(Handover.toRange(sequence));
-if (events == null) {
-events = new AccountEventChecker(row.account(), sequence, sequence == 1);
-events.ignoreTradingDays();
-account.eventsByRange.put(Handover.toRange(sequence), events);
-}
-TrackedOrder order = events.addEvent(AuditedEvent.fromRow(
+        AccountEventChecker events = account.eventsByRange.get(Handover.toRange(sequence));
+        if (events == null) {
+            events = new AccountEventChecker(row.account(), sequence, sequence == 1);
+            events.ignoreTradingDays();
+            account.eventsByRange.put(Handover.toRange(sequence), events);
+        }
+        TrackedOrder order = events.addEvent(AuditedEvent.fromRow(
                 row, ReferenceData.NOT_FOUND, AuditedEvent.getContractId(referenceData, row.contract())));
         if (order != null && request != null && request.type() == HistoryType.NEW && request.effect() == Effect.CLOSE) {
             order.forbidConversion();

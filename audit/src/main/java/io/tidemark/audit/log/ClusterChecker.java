@@ -1,8 +1,7 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.audit.log.state.AccountStay;
-import java.util.Comparator;
 import io.tidemark.audit.archive.ArchiveAudit;
+import io.tidemark.audit.log.state.AccountStay;
 import io.tidemark.audit.log.state.ClusterDefinition;
 import io.tidemark.audit.log.state.Descriptions;
 import io.tidemark.audit.log.state.HolderBalances;
@@ -27,6 +26,7 @@ import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.replication.channel.Outbox;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -96,10 +96,10 @@ public final class ClusterChecker {
             }
         }
         ReferenceData data = getReferenceData();
-IntStream.range(0, data.getAccountCount())
-.filter(account -> data.getMoveCount(account) > 0)
-.forEach(account -> AccountStay.checkContinuity(data.getAccountName(account), listStays(account)));
-if (isQuiescent()) {
+        IntStream.range(0, data.getAccountCount())
+                .filter(account -> data.getMoveCount(account) > 0)
+                .forEach(account -> AccountStay.checkContinuity(data.getAccountName(account), listStays(account)));
+        if (isQuiescent()) {
             IntStream.range(0, layout.shardCount()).mapToObj(this::getLedger).forEach(this::checkLoansAreHeld);
             checkPositionsAgree();
             checkGroupLots();
@@ -142,18 +142,20 @@ if (isQuiescent()) {
     }
 
     /** Returns the events that each of the account's gateways produced, in the order of its moves. */
-public List<AccountEventChecker> listEventStreams(String accountName) {
-int account = getReferenceData().findAccount(accountName);
-return account == ReferenceData.NOT_FOUND ? List.of() : listStays(account).stream().map(stay -> stay.events).toList();
-}
+    public List<AccountEventChecker> listEventStreams(String accountName) {
+        int account = getReferenceData().findAccount(accountName);
+        return account == ReferenceData.NOT_FOUND
+                ? List.of()
+                : listStays(account).stream().map(stay -> stay.events).toList();
+    }
 
-private List<AccountStay> listStays(int account) {
-return IntStream.range(0, layout.gatewayCount())
-.mapToObj(gateway -> getGateway(gateway).listStays(account))
-.flatMap(List::stream)
-.sorted(Comparator.comparingInt(stay -> stay.moveCount))
-.toList();
-}
+    private List<AccountStay> listStays(int account) {
+        return IntStream.range(0, layout.gatewayCount())
+                .mapToObj(gateway -> getGateway(gateway).listStays(account))
+                .flatMap(List::stream)
+                .sorted(Comparator.comparingInt(stay -> stay.moveCount))
+                .toList();
+    }
 
     /** Returns whether a transfer moved {@code signedCents}, or may have done so before its shard's snapshot. */
     public boolean mayHaveApplied(TransferKey transfer, long signedCents) {

@@ -1,12 +1,6 @@
 package io.tidemark.audit.log;
 
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
-import io.tidemark.protocol.wire.AccountDepartureDecoder;
 import io.tidemark.audit.log.state.AccountStay;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
 import io.tidemark.audit.log.state.ClusterDefinition;
 import io.tidemark.audit.log.state.ExpectedPositions;
 import io.tidemark.audit.log.state.FillSequence;
@@ -25,6 +19,8 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.base.DeskOrderIds;
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import io.tidemark.protocol.wire.AccountDepartureDecoder;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -38,8 +34,12 @@ import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.reference.model.MarginMath;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.workload.history.HistoryType;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -49,9 +49,9 @@ final class GatewayChecker extends GroupChecker {
     private final Gateway gateway;
     private final FillSequence fills;
     /** By account: the latest stay at this gateway, and the earlier ones. */
-private final Int2ObjectHashMap<AccountStay> stays = new Int2ObjectHashMap<>();
+    private final Int2ObjectHashMap<AccountStay> stays = new Int2ObjectHashMap<>();
 
-private final Map<Integer, List<AccountStay>> earlierStays = new HashMap<>();
+    private final Map<Integer, List<AccountStay>> earlierStays = new HashMap<>();
     private final AccountEventDecoder eventDecoder = new AccountEventDecoder();
     private final OrderFilledDecoder fillDecoder = new OrderFilledDecoder();
     private final PlaceOrderDecoder placeDecoder = new PlaceOrderDecoder();
@@ -92,12 +92,12 @@ private final Map<Integer, List<AccountStay>> earlierStays = new HashMap<>();
                     }
 
                     @Override
-public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
-observeMoveNotice(buffer, offset);
-listener.onMoveNotice(position, member, buffer, offset, length);
-}
+                    public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
+                        observeMoveNotice(buffer, offset);
+                        listener.onMoveNotice(position, member, buffer, offset, length);
+                    }
 
-@Override
+                    @Override
                     public void onRequestResult(long clientId, long requestId, Reason reason) {
                         listener.onRequestResult(clientId, requestId, reason);
                     }
@@ -120,46 +120,49 @@ listener.onMoveNotice(position, member, buffer, offset, length);
     }
 
     List<AccountStay> listStays(int account) {
-return Stream.concat(earlierStays.getOrDefault(account, List.of()).stream(), Stream.ofNullable(stays.get(account))).toList();
-}
+        return Stream.concat(
+                        earlierStays.getOrDefault(account, List.of()).stream(), Stream.ofNullable(stays.get(account)))
+                .toList();
+    }
 
-private AccountEventChecker getEventStream(int account) {
-return getStay(account).events;
-}
+    private AccountEventChecker getEventStream(int account) {
+        return getStay(account).events;
+    }
 
-private AccountStay getStay(int account) {
-AccountStay stay = stays.get(account);
-return stay != null ? stay : startStay(account, /* moveCount= */ 0, /* firstSequence= */ 1);
-}
+    private AccountStay getStay(int account) {
+        AccountStay stay = stays.get(account);
+        return stay != null ? stay : startStay(account, /* moveCount= */ 0, /* firstSequence= */ 1);
+    }
 
-private AccountStay startStay(int account, int moveCount, long firstSequence) {
-String name = gateway.getReferenceData().getAccountName(account);
-var stay = new AccountStay(account, moveCount, new AccountEventChecker(name, firstSequence, true));
-AccountStay previous = stays.put(account, stay);
-if (previous != null) {
-earlierStays.computeIfAbsent(account, key -> new ArrayList<>()).add(previous);
-}
-return stay;
-}
+    private AccountStay startStay(int account, int moveCount, long firstSequence) {
+        String name = gateway.getReferenceData().getAccountName(account);
+        var stay = new AccountStay(account, moveCount, new AccountEventChecker(name, firstSequence, true));
+        AccountStay previous = stays.put(account, stay);
+        if (previous != null) {
+            earlierStays.computeIfAbsent(account, key -> new ArrayList<>()).add(previous);
+        }
+        return stay;
+    }
 
-private void observeMoveNotice(DirectBuffer buffer, int offset) {
-if (Messages.getTemplateId(buffer, offset) == AccountDepartureDecoder.TEMPLATE_ID) {
-int account = Messages.wrapDecoder(new AccountDepartureDecoder(), buffer, offset).account();
-getStay(account).recordDeparture(positions.store);
-return;
-}
-AccountArrivalDecoder arrival = Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, offset);
-int account = arrival.account();
-AccountStay stay = stays.get(account);
-if (stay == null || stay.moveCount != arrival.moveCount()) {
-stay = startStay(account, arrival.moveCount(), arrival.lastSequence() + 1);
-positions.store.clearLots(account);
-}
-stay.addArrivalLots(arrival);
-if (arrival.contract() >= 0) {
-positions.store.setLots(account, arrival.contract(), arrival.longLots(), arrival.shortLots());
-}
-}
+    private void observeMoveNotice(DirectBuffer buffer, int offset) {
+        if (Messages.getTemplateId(buffer, offset) == AccountDepartureDecoder.TEMPLATE_ID) {
+            int account = Messages.wrapDecoder(new AccountDepartureDecoder(), buffer, offset)
+                    .account();
+            getStay(account).recordDeparture(positions.store);
+            return;
+        }
+        AccountArrivalDecoder arrival = Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, offset);
+        int account = arrival.account();
+        AccountStay stay = stays.get(account);
+        if (stay == null || stay.moveCount != arrival.moveCount()) {
+            stay = startStay(account, arrival.moveCount(), arrival.lastSequence() + 1);
+            positions.store.clearLots(account);
+        }
+        stay.addArrivalLots(arrival);
+        if (arrival.contract() >= 0) {
+            positions.store.setLots(account, arrival.contract(), arrival.longLots(), arrival.shortLots());
+        }
+    }
 
     @Override
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
@@ -167,9 +170,9 @@ positions.store.setLots(account, arrival.contract(), arrival.longLots(), arrival
         if (Messages.getTemplateId(buffer, offset) == CloseDayDecoder.TEMPLATE_ID) {
             settledReferenceData = gateway.getReferenceData();
             for (AccountStay stay : stays.values()) {
-stay.events.forgetClientOrderIds();
-stay.recordSettlement();
-}
+                stay.events.forgetClientOrderIds();
+                stay.recordSettlement();
+            }
         }
         if (Messages.getTemplateId(buffer, offset) == OrderFilledDecoder.TEMPLATE_ID) {
             Messages.wrapDecoder(fillDecoder, buffer, offset);
@@ -211,14 +214,16 @@ stay.recordSettlement();
         ReferenceData referenceData = gateway.getReferenceData();
         positions = new ExpectedPositions(gateway.getView().copyPositions(), referenceData.getAccountCount());
         stays.clear();
-earlierStays.clear();
-// The order of the stays is not known for an account that has left.
-IntStream.range(0, referenceData.getAccountCount())
-.filter(gateway::knowsAccount)
-.forEach(account -> startStay(
-account,
-referenceData.getAccountGateway(account) == group ? referenceData.getMoveCount(account) : AccountStay.UNKNOWN_MOVE_COUNT,
-gateway.getView().getLastSequence(account) + 1));
+        earlierStays.clear();
+        // The order of the stays is not known for an account that has left.
+        IntStream.range(0, referenceData.getAccountCount())
+                .filter(gateway::knowsAccount)
+                .forEach(account -> startStay(
+                        account,
+                        referenceData.getAccountGateway(account) == group
+                                ? referenceData.getMoveCount(account)
+                                : AccountStay.UNKNOWN_MOVE_COUNT,
+                        gateway.getView().getLastSequence(account) + 1));
         closeFunding = new CloseFunding(gateway);
         for (LiveOrder live : listLiveOrders()) {
             closeFunding.addLiveCloses(live.account(), live.effect() == Effect.CLOSE ? 1 : 0);
@@ -272,12 +277,12 @@ gateway.getView().getLastSequence(account) + 1));
                         openingData,
                         gateway.getReferenceData().getContract(event.contract()).name());
         AccountStay stay = getStay(event.account());
-if (stay.hasDeparted()) {
-throw stay.events.createViolation(AuditedPromise.EVENT_ORDER, event, "follows the account's departure");
-} else if (event.type() == HistoryType.ACCEPTED) {
-stay.recordAcceptedId(event.orderId());
-}
-TrackedOrder order = stay.events.addEvent(event, contractId);
+        if (stay.hasDeparted()) {
+            throw stay.events.createViolation(AuditedPromise.EVENT_ORDER, event, "follows the account's departure");
+        } else if (event.type() == HistoryType.ACCEPTED) {
+            stay.recordAcceptedId(event.orderId());
+        }
+        TrackedOrder order = stay.events.addEvent(event, contractId);
         boolean opening = event.effect() == Effect.OPEN;
         boolean isFill = event.type() == HistoryType.FILLED;
         if (isFill) {

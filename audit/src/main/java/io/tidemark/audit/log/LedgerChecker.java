@@ -122,7 +122,9 @@ final class LedgerChecker extends GroupChecker {
             hasSeenChangedRules = !opening.getProducts().equals(current.getProducts())
                     || !opening.getContracts().equals(current.getContracts())
                     || !opening.getSpreads().equals(current.getSpreads())
-                    || current.hasGroupChanges() || IntStream.range(0, current.getAccountCount()).anyMatch(account -> current.getMoveCount(account) > 0)
+                    || current.hasGroupChanges()
+                    || IntStream.range(0, current.getAccountCount())
+                            .anyMatch(account -> current.getMoveCount(account) > 0)
                     || !opening.getLimitOverrides().equals(current.getLimitOverrides());
         }
     }
@@ -143,7 +145,7 @@ final class LedgerChecker extends GroupChecker {
 
     @Override
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
-credits.followMoves(positions.store);
+        credits.followMoves(positions.store);
         switch (Messages.getTemplateId(buffer, offset)) {
             case FillReportDecoder.TEMPLATE_ID ->
                 observeFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
@@ -193,8 +195,8 @@ credits.followMoves(positions.store);
         settlementData = ledger.getReferenceData();
         super.endEntry();
         compareRules();
-credits.followMoves(positions.store);
-credits.endEntry();
+        credits.followMoves(positions.store);
+        credits.endEntry();
         archive.observeSealedSegments();
         followSettlement();
         expiries.checkReports();

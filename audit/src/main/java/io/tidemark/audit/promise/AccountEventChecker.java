@@ -1,8 +1,8 @@
 package io.tidemark.audit.promise;
 
+import io.tidemark.protocol.Codes;
 import io.tidemark.reference.model.Handover;
 import java.util.List;
-import io.tidemark.protocol.Codes;
 import java.util.Objects;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -40,10 +40,10 @@ public final class AccountEventChecker {
     }
 
     public long getFirstSequence() {
-return firstSequence;
-}
+        return firstSequence;
+    }
 
-public long getNextSequence() {
+    public long getNextSequence() {
         return firstSequence + digests.size();
     }
 
@@ -105,25 +105,28 @@ public long getNextSequence() {
     }
 
     /** Checks that this stream, which a client received, is part of those that the logs of the account's gateways produce. */
-public void checkAgainstLogs(List<AccountEventChecker> loggedStreams) {
-long endSequence = loggedStreams.stream()
-.filter(logged -> Handover.toRange(logged.firstSequence) == Handover.toRange(firstSequence))
-.mapToLong(AccountEventChecker::getNextSequence)
-.max()
-// The logs start behind a move from a lost gateway, or lack one.
-.orElse(loggedStreams.stream().anyMatch(logged -> logged.firstSequence > firstSequence) ? Long.MAX_VALUE : 1);
-if (getNextSequence() > endSequence) {
+    public void checkAgainstLogs(List<AccountEventChecker> loggedStreams) {
+        long endSequence = loggedStreams.stream()
+                .filter(logged -> Handover.toRange(logged.firstSequence) == Handover.toRange(firstSequence))
+                .mapToLong(AccountEventChecker::getNextSequence)
+                .max()
+                // The logs start behind a move from a lost gateway, or lack one.
+                .orElse(
+                        loggedStreams.stream().anyMatch(logged -> logged.firstSequence > firstSequence)
+                                ? Long.MAX_VALUE
+                                : 1);
+        if (getNextSequence() > endSequence) {
             throw new Violation(
                     AuditedPromise.DURABILITY,
                     "account %s received event %d, but its gateway's log ends at event %d"
                             .formatted(accountName, getNextSequence() - 1, endSequence - 1));
-}
-loggedStreams.forEach(this::checkDigests);
-}
+        }
+        loggedStreams.forEach(this::checkDigests);
+    }
 
-private void checkDigests(AccountEventChecker logged) {
-long endSequence = Math.min(getNextSequence(), logged.getNextSequence());
-for (long sequence = Math.max(firstSequence, logged.firstSequence); sequence < endSequence; sequence++) {
+    private void checkDigests(AccountEventChecker logged) {
+        long endSequence = Math.min(getNextSequence(), logged.getNextSequence());
+        for (long sequence = Math.max(firstSequence, logged.firstSequence); sequence < endSequence; sequence++) {
             if (getDigest(sequence) != logged.getDigest(sequence)) {
                 throw new Violation(
                         AuditedPromise.DURABILITY,

@@ -2,13 +2,13 @@ package io.tidemark.cli.desk;
 
 import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
-import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.server.api.MoveRoutes;
 import io.tidemark.cli.desk.api.ApiClient;
 import io.tidemark.cli.desk.api.ChangeCommand;
 import io.tidemark.protocol.admin.Command.MoveAllAccounts;
 import io.tidemark.protocol.admin.Command.NewAccount;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.api.ChangeRoutes;
+import io.tidemark.server.api.MoveRoutes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -46,32 +46,36 @@ final class AccountCommands {
         }
     }
 
-    @Command(name = "move-account", description = "Move an account, or all accounts of a live or lost gateway, to another gateway. Live orders are cancelled.")
-static final class MoveAccount extends ChangeCommand {
-@Parameters(index = "0", arity = "0..1", paramLabel = "ACCOUNT", description = "The account.")
-@Nullable
-String account;
+    @Command(
+            name = "move-account",
+            description =
+                    "Move an account, or all accounts of a live or lost gateway, to another gateway. Live orders are cancelled.")
+    static final class MoveAccount extends ChangeCommand {
+        @Parameters(index = "0", arity = "0..1", paramLabel = "ACCOUNT", description = "The account.")
+        @Nullable
+        String account;
 
-@Option(names = "--all-from", paramLabel = "N", description = "Move all accounts of this gateway instead.")
-@Nullable
-Integer sourceGateway;
+        @Option(names = "--all-from", paramLabel = "N", description = "Move all accounts of this gateway instead.")
+        @Nullable
+        Integer sourceGateway;
 
-@Option(names = "--gateway", required = true, paramLabel = "N", description = "The new home gateway.")
-Integer gateway;
+        @Option(names = "--gateway", required = true, paramLabel = "N", description = "The new home gateway.")
+        Integer gateway;
 
-@Override
-public void runCommand(ApiClient client) throws IOException {
-if (account != null && sourceGateway == null) {
-sendChange(client, "PUT", formatPath("accounts", account, "gateway"), new MoveRoutes.GatewayBody(gateway));
-} else if (account == null && sourceGateway != null) {
-sendChange(client, "POST", "/account-moves", new MoveAllAccounts(sourceGateway, gateway));
-} else {
-throw new InvalidInputException("exactly one of ACCOUNT and --all-from is required");
-}
-}
-}
+        @Override
+        public void runCommand(ApiClient client) throws IOException {
+            if (account != null && sourceGateway == null) {
+                sendChange(
+                        client, "PUT", formatPath("accounts", account, "gateway"), new MoveRoutes.GatewayBody(gateway));
+            } else if (account == null && sourceGateway != null) {
+                sendChange(client, "POST", "/account-moves", new MoveAllAccounts(sourceGateway, gateway));
+            } else {
+                throw new InvalidInputException("exactly one of ACCOUNT and --all-from is required");
+            }
+        }
+    }
 
-@Command(name = "add-accounts", description = "Add all accounts of a CSV file, or none.")
+    @Command(name = "add-accounts", description = "Add all accounts of a CSV file, or none.")
     static final class AddAccounts extends ChangeCommand {
         @Parameters(
                 index = "0",

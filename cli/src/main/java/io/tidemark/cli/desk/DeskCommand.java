@@ -39,7 +39,7 @@ import picocli.CommandLine.Command;
             UserCommands.RemoveUser.class,
             AccountCommands.AddAccount.class,
             AccountCommands.AddAccounts.class,
-AccountCommands.MoveAccount.class,
+            AccountCommands.MoveAccount.class,
             AddListingCommands.AddProduct.class,
             AddListingCommands.AddContract.class,
             SpreadCommands.AddSpread.class,

@@ -126,11 +126,11 @@ public final class ClientCore implements Closeable {
     }
 
     /** Asks the leader of {@code group} for its directory, which {@link CoreListener#onDirectory} receives. */
-public void requestDirectory(int group) {
-getSession(group).getTracker().requestDirectory();
-}
+    public void requestDirectory(int group) {
+        getSession(group).getTracker().requestDirectory();
+    }
 
-/** Returns the highest {@link Directory#getContractVersion} that a connected node has reported. */
+    /** Returns the highest {@link Directory#getContractVersion} that a connected node has reported. */
     public long getContractVersion() {
         long version = 0;
         for (GroupSession session : sessions) {

@@ -18,12 +18,12 @@ public interface CoreListener {
     void onEvent(int gateway, long requestId, AccountEventDecoder event);
 
     /**
- * An account has come to {@code gateway}. The core passes on each gateway's events as they arrive, so the caller orders those of
- * an account that moves, and routes its requests. docs/protocol.md has the rules.
- */
-default void onAccountArrival(int gateway, AccountArrivalDecoder arrival) {}
+     * An account has come to {@code gateway}. The core passes on each gateway's events as they arrive, so the caller orders those of
+     * an account that moves, and routes its requests. docs/protocol.md has the rules.
+     */
+    default void onAccountArrival(int gateway, AccountArrivalDecoder arrival) {}
 
-/** Answers a mark, a mass cancel, or an order request for an account that the client may not use. May repeat after a failover. */
+    /** Answers a mark, a mass cancel, or an order request for an account that the client may not use. May repeat after a failover. */
     void onRequestResult(int group, long requestId, Reason reason);
 
     /** {@code reason} is {@code NONE} if the money moved. */

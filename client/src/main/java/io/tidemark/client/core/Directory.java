@@ -1,12 +1,12 @@
 package io.tidemark.client.core;
 
-import java.util.Collection;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.DirectoryDecoder;
 import io.tidemark.protocol.wire.Flag;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -33,10 +33,10 @@ public final class Directory {
     public record Member(int index, String name) {}
 
     /**
- * @param moveCount how often the account has changed its gateway
- * @param firstSequence events below it are of a gateway that was lost, and a snapshot has replaced them
- */
-public record Account(int index, String name, Member member, int gateway, int moveCount, long firstSequence) {}
+     * @param moveCount how often the account has changed its gateway
+     * @param firstSequence events below it are of a gateway that was lost, and a snapshot has replaced them
+     */
+    public record Account(int index, String name, Member member, int gateway, int moveCount, long firstSequence) {}
 
     private final long clusterId;
     private final long contractVersion;
@@ -85,7 +85,13 @@ public record Account(int index, String name, Member member, int gateway, int mo
         }
         for (var row : message.accounts()) {
             Member member = Objects.requireNonNull(membersByIndex.get(row.member()));
-            Account account = new Account(row.account(), row.name(), member, row.gateway(), Math.max(0, row.moveCount()), Math.max(1, row.firstSequence()));
+            Account account = new Account(
+                    row.account(),
+                    row.name(),
+                    member,
+                    row.gateway(),
+                    Math.max(0, row.moveCount()),
+                    Math.max(0, row.firstSequence()));
             accountsByIndex.put(account.index(), account);
             accountsByName.put(account.name(), account);
         }
@@ -102,7 +108,8 @@ public record Account(int index, String name, Member member, int gateway, int mo
         membersByName = new LinkedHashMap<>(source.membersByName);
         membersByName.putAll(members);
         accountsByName = new LinkedHashMap<>(source.accountsByName);
-        accounts.forEach(account -> accountsByName.compute(account.name(), (name, known) -> isNewer(account, known) ? account : known));
+        accounts.forEach(account ->
+                accountsByName.compute(account.name(), (name, known) -> isNewer(account, known) ? account : known));
         accountsByIndex = new Int2ObjectHashMap<>();
         accountsByName.values().forEach(account -> accountsByIndex.put(account.index(), account));
     }
@@ -139,18 +146,20 @@ public record Account(int index, String name, Member member, int gateway, int mo
     /** Returns a directory with the members and accounts of both. A name keeps its index, but a user can lose an account and gain another. */
     public Directory withNamesOf(Directory other) {
         return membersByName.keySet().containsAll(other.membersByName.keySet())
-? withAccounts(other.accountsByName.values())
-: new Directory(this, other.membersByName, other.accountsByName.values());
-}
+                ? withAccounts(other.accountsByName.values())
+                : new Directory(this, other.membersByName, other.accountsByName.values());
+    }
 
-/** Returns a directory with those of {@code accounts} that are new, or have moved since. */
-public Directory withAccounts(Collection<Account> accounts) {
-return accounts.stream().anyMatch(account -> isNewer(account, findAccount(account.name()))) ? new Directory(this, Map.of(), accounts) : this;
-}
+    /** Returns a directory with those of {@code accounts} that are new, or have moved since. */
+    public Directory withAccounts(Collection<Account> accounts) {
+        return accounts.stream().anyMatch(account -> isNewer(account, findAccount(account.name())))
+                ? new Directory(this, Map.of(), accounts)
+                : this;
+    }
 
-private static boolean isNewer(Account account, @Nullable Account known) {
-return known == null || account.moveCount() > known.moveCount();
-}
+    private static boolean isNewer(Account account, @Nullable Account known) {
+        return known == null || account.moveCount() > known.moveCount();
+    }
 
     /** Rises with each listing, expiry, halt and change of price limits. */
     public long getContractVersion() {

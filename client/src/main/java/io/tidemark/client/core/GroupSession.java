@@ -1,10 +1,10 @@
 package io.tidemark.client.core;
 
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
@@ -237,12 +237,14 @@ final class GroupSession implements LeaderTracker.Listener {
         int eventOffset = offset + Messages.getFixedLength(buffer, offset);
         for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
             int templateId = Messages.getTemplateId(buffer, eventOffset);
-if (templateId == AccountEventDecoder.TEMPLATE_ID) {
-long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
-            listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
-} else if (templateId == AccountArrivalDecoder.TEMPLATE_ID) {
-listener.onAccountArrival(group, Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, eventOffset));
-}
+            if (templateId == AccountEventDecoder.TEMPLATE_ID) {
+                long requestId =
+                        Messages.wrapDecoder(event, buffer, eventOffset).requestId();
+                listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+            } else if (templateId == AccountArrivalDecoder.TEMPLATE_ID) {
+                listener.onAccountArrival(
+                        group, Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, eventOffset));
+            }
         }
         if (nextPosition > eventPosition) {
             advancePosition(nextPosition);

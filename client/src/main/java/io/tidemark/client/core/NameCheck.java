@@ -25,7 +25,7 @@ final class NameCheck {
     }
 
     /** The notices of a move have the account and the contract at the offsets of an event. */
-private boolean areEventNamesKnown(DirectBuffer buffer, int offset, int length) {
+    private boolean areEventNamesKnown(DirectBuffer buffer, int offset, int length) {
         int eventOffset = offset + Messages.getFixedLength(buffer, offset);
         for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
             Messages.wrapDecoder(event, buffer, eventOffset);

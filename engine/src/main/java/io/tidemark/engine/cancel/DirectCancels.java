@@ -119,9 +119,10 @@ public final class DirectCancels {
         List<byte[]> commands = new ArrayList<>();
         for (CancelRequest.Retraction retraction : retractions) {
             // The sender may not know of a move yet.
-boolean hasMoved = scope.account() != CancelScope.ANY && settings.getReferenceData().getMoveCount(scope.account()) > 0;
-IntStream gateways = hasMoved ? IntStream.range(0, barriers.length) : listGateways(scope);
-if (gateways.noneMatch(gateway -> gateway == retraction.gateway())) {
+            boolean hasMoved = scope.account() != CancelScope.ANY
+                    && settings.getReferenceData().getMoveCount(scope.account()) > 0;
+            IntStream gateways = hasMoved ? IntStream.range(0, barriers.length) : listGateways(scope);
+            if (gateways.noneMatch(gateway -> gateway == retraction.gateway())) {
                 throw new InvalidInputException(
                         "gateway " + retraction.gateway() + " of a retraction has none of the selected accounts");
             }

@@ -275,14 +275,14 @@ public final class OrderRequests {
     }
 
     public long getLastRequestId() {
-return lastRequestId;
-}
+        return lastRequestId;
+    }
 
-public void skipRequestIds(long lastUsedId) {
-lastRequestId = Math.min(lastRequestId, lastUsedId);
-}
+    public void skipRequestIds(long lastUsedId) {
+        lastRequestId = Math.min(lastRequestId, lastUsedId);
+    }
 
-public void onDayClosed(long wallTimeMs) {
+    public void onDayClosed(long wallTimeMs) {
         dayStartTimeUs = TimeUnit.MILLISECONDS.toMicros(wallTimeMs);
     }
 
@@ -360,17 +360,17 @@ public void onDayClosed(long wallTimeMs) {
     /** Returns {@code NOT_FOUND} also for an account of another member or another gateway, or one that the user lacks. */
     private int findAccount(FixSession session, CharSequence name) {
         int account = findOwnAccount(session, name);
-        return account != ReferenceData.NOT_FOUND && lookup.takesOrders(account) ? account
-                : ReferenceData.NOT_FOUND;
+        return account != ReferenceData.NOT_FOUND && lookup.takesOrders(account) ? account : ReferenceData.NOT_FOUND;
     }
 
     /** Takes a name that {@link #findAccount} has not found, and returns null unless the session's user has that account. */
     private @Nullable String describeRemoteAccount(FixSession session, CharSequence name) {
         int account = findOwnAccount(session, name);
-if (account != ReferenceData.NOT_FOUND && lookup.getReferenceData().getAccountGateway(account) == gateway) {
-return "account " + name + " is moving to another gateway, which the answer to a later request names";
-}
-return account == ReferenceData.NOT_FOUND ? null
+        if (account != ReferenceData.NOT_FOUND && lookup.getReferenceData().getAccountGateway(account) == gateway) {
+            return "account " + name + " is moving to another gateway, which the answer to a later request names";
+        }
+        return account == ReferenceData.NOT_FOUND
+                ? null
                 : "account " + name + " is on gateway-"
                         + lookup.getReferenceData().getAccountGateway(account)
                         + ", so send its requests to that gateway's FIX port";

@@ -23,8 +23,8 @@ public interface GatewayLookup {
 
     UserStore getUsers();
 
-/** Returns whether {@code account} is on this gateway, and is not moving. */
-boolean takesOrders(int account);
+    /** Returns whether {@code account} is on this gateway, and is not moving. */
+    boolean takesOrders(int account);
 
     /** During an event, returns the state that includes the event. */
     @Nullable

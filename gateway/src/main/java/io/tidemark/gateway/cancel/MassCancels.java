@@ -93,9 +93,9 @@ public final class MassCancels {
             return Reason.UNKNOWN_ACCOUNT;
         }
         if (account != null && account.isReleased) {
-return Reason.ACCOUNT_MOVED;
-}
-if (selectedContract != CancelOrders.ALL && !contracts.isKnown(selectedContract)) {
+            return Reason.ACCOUNT_MOVED;
+        }
+        if (selectedContract != CancelOrders.ALL && !contracts.isKnown(selectedContract)) {
             return Reason.UNKNOWN_CONTRACT;
         }
         if (member == null) {
@@ -145,17 +145,18 @@ if (selectedContract != CancelOrders.ALL && !contracts.isKnown(selectedContract)
     }
 
     /** Cancels the orders of {@code releasedAccounts}, in time linear in their number. */
-public void cancelReleasedOrders(List<AccountState> releasedAccounts) {
-for (AccountState account : releasedAccounts) {
-var selection = new OrderSelection(PartyType.ACCOUNT, account.index);
-if (tryCancelAtOnce(selection, List.of(account), account.orderCount, Reason.ACCOUNT_MOVED) == null) {
-cancelInBatches(selection, Reason.ACCOUNT_MOVED, /* canSend= */ true);
-}
-}
-parkedRequests.rejectMatchingRequests(account -> account.isReleased, (account, request) -> true, Reason.ACCOUNT_MOVED);
-}
+    public void cancelReleasedOrders(List<AccountState> releasedAccounts) {
+        for (AccountState account : releasedAccounts) {
+            var selection = new OrderSelection(PartyType.ACCOUNT, account.index);
+            if (tryCancelAtOnce(selection, List.of(account), account.orderCount, Reason.ACCOUNT_MOVED) == null) {
+                cancelInBatches(selection, Reason.ACCOUNT_MOVED, /* canSend= */ true);
+            }
+        }
+        parkedRequests.rejectMatchingRequests(
+                account -> account.isReleased, (account, request) -> true, Reason.ACCOUNT_MOVED);
+    }
 
-/** Returns the groups of the engines to await, or null if the {@link CancelScan} takes the selection. */
+    /** Returns the groups of the engines to await, or null if the {@link CancelScan} takes the selection. */
     private @Nullable BitSet cancelSelection(
             OrderSelection selection, GatewayMember member, List<AccountState> candidates, int orderCount) {
         BitSet engineGroups = tryCancelAtOnce(selection, candidates, orderCount, Reason.CANCEL_REQUESTED);

@@ -142,7 +142,9 @@ public final class ParkedRequests {
         for (AccountState account :
                 parkedAccounts.stream().filter(accountFilter).toList()) {
             List<Request> requests = getQueue(account).listRequests().stream()
-                    .filter(request -> !request.isFromDesk() || reason == Reason.ACCOUNT_REGROUPED || reason == Reason.ACCOUNT_MOVED)
+                    .filter(request -> !request.isFromDesk()
+                            || reason == Reason.ACCOUNT_REGROUPED
+                            || reason == Reason.ACCOUNT_MOVED)
                     .filter(request -> filter.test(account, request))
                     .toList();
             rejectAndResume(requests, account, reason);

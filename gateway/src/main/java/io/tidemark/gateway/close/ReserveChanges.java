@@ -105,20 +105,20 @@ public final class ReserveChanges {
     }
 
     /** Confirms the last fills of an account that moves, and frees its reserve. It has no order. */
-public void releaseReserve(AccountState account) {
-claims.abandonClaim(account);
-reserves.getExits().endExit(account);
-lossHolds.reviewHold(account);
-reserves.confirmPositions(account);
-}
+    public void releaseReserve(AccountState account) {
+        claims.abandonClaim(account);
+        reserves.getExits().endExit(account);
+        lossHolds.reviewHold(account);
+        reserves.confirmPositions(account);
+    }
 
-/** Follows {@link #releaseReserve}, once the account has left. */
-public void forgetAccount(AccountState account) {
-reserves.dropReserve(account);
-account.reserve.hedgedProducts = -1;
-}
+    /** Follows {@link #releaseReserve}, once the account has left. */
+    public void forgetAccount(AccountState account) {
+        reserves.dropReserve(account);
+        account.reserve.hedgedProducts = -1;
+    }
 
-/** Takes effect in the first entry after an upgrade. */
+    /** Takes effect in the first entry after an upgrade. */
     public void adoptUpgradedReserves() {
         if (!isUpgradePending) {
             return;

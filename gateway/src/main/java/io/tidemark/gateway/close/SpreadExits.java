@@ -168,17 +168,17 @@ public final class SpreadExits {
             exit.baseline.copyAccount(positions.getHeldLots(), account.index, BASELINE_ACCOUNT);
         }
         if (rise <= 0 && deficit <= 0) {
-endExit(account);
-}
-}
+            endExit(account);
+        }
+    }
 
-void endExit(AccountState account) {
-Exit exit = exitsByAccount.remove(account.index);
-if (exit != null) {
-permits.setStepLoss(account.member.index, exit.lossCents);
-setExiting(account, false);
-}
-}
+    void endExit(AccountState account) {
+        Exit exit = exitsByAccount.remove(account.index);
+        if (exit != null) {
+            permits.setStepLoss(account.member.index, exit.lossCents);
+            setExiting(account, false);
+        }
+    }
 
     public void removeExpiredLots(AccountState account, ReferenceData referenceData) {
         if (account.reserve.isExitingSpread) {

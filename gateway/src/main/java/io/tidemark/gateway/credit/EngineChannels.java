@@ -79,7 +79,9 @@ public final class EngineChannels {
                 .timeInForce(order.canRest() ? TimeInForce.DAY : TimeInForce.IOC)
                 .cancelOnDisconnect(cancelsOnDisconnect(order) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
-                .refusal(refusal).orderId(order.orderId).reservableRequestId(
+                .refusal(refusal)
+                .orderId(order.orderId)
+                .reservableRequestId(
                         DeskOrderIds.isDeskOrder(order.orderId) ? order.orderId : order.getReservableRequestId());
         place.sendTo(contracts.getEngineGroup(order.contract));
     }

@@ -15,9 +15,9 @@ public interface GatewayListener {
     void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length);
 
     /** Like {@link #onAccountEvent}, for an {@code AccountArrival} or an {@code AccountDeparture}. It has the length of an event. */
-default void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {}
+    default void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {}
 
-/** Receives the response to a {@code MassCancel}, or to a request for an account of another gateway. */
+    /** Receives the response to a {@code MassCancel}, or to a request for an account of another gateway. */
     default void onRequestResult(long clientId, long requestId, Reason reason) {}
 
     /** Returns the listener of a FIX connection that this node holds. */

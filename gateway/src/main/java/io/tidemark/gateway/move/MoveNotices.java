@@ -1,18 +1,17 @@
 package io.tidemark.gateway.move;
 
+import io.tidemark.gateway.lifecycle.GatewayListener;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.GatewayCounters;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AccountArrivalEncoder;
 import io.tidemark.protocol.wire.AccountDepartureEncoder;
 import io.tidemark.protocol.wire.AccountEventEncoder;
-import io.tidemark.gateway.state.AccountState;
-import java.util.Arrays;
-import io.tidemark.gateway.state.GatewayCounters;
-import io.tidemark.gateway.lifecycle.GatewayListener;
-import java.util.stream.IntStream;
 import io.tidemark.protocol.wire.MessageHeaderEncoder;
-import io.tidemark.protocol.Messages;
 import io.tidemark.reference.exchange.PositionStore;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
-
 
 /** Writes the arrivals and departures of accounts into the stream of events. */
 public final class MoveNotices {
@@ -36,24 +35,31 @@ public final class MoveNotices {
                 account,
                 Messages.encode(
                         new AccountDepartureEncoder(),
-                        departure -> departure.lastSequence(account.lastSequence).account(account.index).contract(NO_CONTRACT)));
+                        departure -> departure
+                                .lastSequence(account.lastSequence)
+                                .account(account.index)
+                                .contract(NO_CONTRACT)));
     }
 
     void emitArrival(AccountState account, PositionStore lots, int sourceGateway, long sourcePosition, int moveCount) {
         int entryCount = lots.getEntryCount(account.index);
-        IntStream.range(0, Math.max(1, entryCount)).forEach(entry -> emitNotice(
-                account,
-                Messages.encode(
-                        new AccountArrivalEncoder(),
-                        arrival -> arrival.lastSequence(account.lastSequence)
-                                .sourcePosition(sourcePosition)
-                                .longLots(entryCount == 0 ? 0 : lots.getEntryLongLots(account.index, entry))
-                                .shortLots(entryCount == 0 ? 0 : lots.getEntryShortLots(account.index, entry))
-                                .sourceGateway(sourceGateway)
-                                .moveCount(moveCount)
-                                .remainingCount(Math.max(0, entryCount - entry - 1))
-                                .account(account.index)
-                                .contract(entryCount == 0 ? NO_CONTRACT : lots.getEntryContract(account.index, entry)))));
+        IntStream.range(0, Math.max(1, entryCount))
+                .forEach(entry -> emitNotice(
+                        account,
+                        Messages.encode(
+                                new AccountArrivalEncoder(),
+                                arrival -> arrival.lastSequence(account.lastSequence)
+                                        .sourcePosition(sourcePosition)
+                                        .longLots(entryCount == 0 ? 0 : lots.getEntryLongLots(account.index, entry))
+                                        .shortLots(entryCount == 0 ? 0 : lots.getEntryShortLots(account.index, entry))
+                                        .sourceGateway(sourceGateway)
+                                        .moveCount(moveCount)
+                                        .remainingCount(Math.max(0, entryCount - entry - 1))
+                                        .account(account.index)
+                                        .contract(
+                                                entryCount == 0
+                                                        ? NO_CONTRACT
+                                                        : lots.getEntryContract(account.index, entry)))));
     }
 
     private void emitNotice(AccountState account, byte[] message) {

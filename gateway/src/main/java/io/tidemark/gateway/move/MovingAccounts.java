@@ -1,33 +1,32 @@
 package io.tidemark.gateway.move;
 
-import io.tidemark.protocol.wire.AccountReleasedEncoder;
+import io.tidemark.fix.FixAcceptor;
+import io.tidemark.gateway.cancel.MassCancels;
+import io.tidemark.gateway.close.ReserveChanges;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
-import java.util.ArrayList;
-import java.util.BitSet;
+import io.tidemark.gateway.state.Positions;
+import io.tidemark.protocol.GroupLayout;
+import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.AccountReleasedEncoder;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.exchange.PositionStore;
+import io.tidemark.reference.model.Handover;
+import io.tidemark.reference.settings.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
-import io.tidemark.reference.settings.ExchangeSettings;
-import io.tidemark.fix.FixAcceptor;
-import io.tidemark.protocol.GroupLayout;
-import io.tidemark.reference.model.Handover;
 import java.io.IOException;
-import java.util.stream.IntStream;
-import io.tidemark.protocol.base.Invariant;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.gateway.cancel.MassCancels;
-import io.tidemark.protocol.MessageWriter;
-import io.tidemark.protocol.wire.MovedPositionDecoder;
-import io.tidemark.reference.exchange.PositionStore;
-import io.tidemark.gateway.state.Positions;
-import io.tidemark.reference.ReferenceData;
-import io.tidemark.reference.ReferenceUpdate;
-import io.tidemark.protocol.wire.ReleaseAccountDecoder;
-import io.tidemark.gateway.close.ReserveChanges;
-import io.tidemark.protocol.base.Snapshots;
-
+import java.util.stream.IntStream;
 
 /**
  * Releases the accounts that shard 0 moves, and activates those that arrive. A gateway that was lost during a move still has the account's
@@ -89,7 +88,8 @@ public final class MovingAccounts {
     }
 
     public void onMovedPosition(MovedPositionDecoder message) {
-        arrivingLots.add(new ArrivingLots(message.account(), message.contract(), message.longLots(), message.shortLots()));
+        arrivingLots.add(
+                new ArrivingLots(message.account(), message.contract(), message.longLots(), message.shortLots()));
     }
 
     /** Follows every change of the reference data, which the accounts have applied. */
@@ -141,7 +141,8 @@ public final class MovingAccounts {
         Snapshots.readBits(input, unclearedAccounts);
         Snapshots.readEach(
                 input,
-                () -> arrivingLots.add(new ArrivingLots(input.readInt(), input.readInt(), input.readLong(), input.readLong())));
+                () -> arrivingLots.add(
+                        new ArrivingLots(input.readInt(), input.readInt(), input.readLong(), input.readLong())));
     }
 
     private void blockAccount(int index) {
@@ -196,7 +197,8 @@ public final class MovingAccounts {
         arrivingLots.removeIf(row -> arrivals.containsKey(row.account()));
         arrivals.forEach((index, handover) -> {
             AccountState account = accounts.getAccount(index);
-            Invariant.check(!unclearedAccounts.get(index), "an account arrives after its earlier stay has ended", index);
+            Invariant.check(
+                    !unclearedAccounts.get(index), "an account arrives after its earlier stay has ended", index);
             account.isReleased = false;
             account.lastSequence = handover.lastSequence();
             account.lastOrderId = handover.lastOrderId();

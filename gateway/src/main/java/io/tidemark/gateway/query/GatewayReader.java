@@ -97,7 +97,10 @@ public final class GatewayReader implements GroupView.GatewayView {
 
     /** Returns the indexes of the member's accounts on this gateway, in ascending order. */
     public int[] listAccounts(int member) {
-        return streamAccounts(member).filter(account -> !account.isAbsent).mapToInt(account -> account.index).toArray();
+        return streamAccounts(member)
+                .filter(account -> !account.isAbsent)
+                .mapToInt(account -> account.index)
+                .toArray();
     }
 
     /** Returns the sequence number of the last event of one of this gateway's accounts, or 0. */
@@ -221,7 +224,8 @@ public final class GatewayReader implements GroupView.GatewayView {
         Page.Cursor start = query.start();
         // Ids compare as unsigned, so the negative ones of FIX orders come after Cursor.START.
         List<Order> selection = streamAccounts(member)
-                .filter(account -> account.index >= start.index() && !account.isAbsent && isSelected.test(account.index))
+                .filter(account ->
+                        account.index >= start.index() && !account.isAbsent && isSelected.test(account.index))
                 .flatMap(account -> account.index == start.index()
                         ? orders.streamOrders(account, start.key())
                         : orders.streamOrders(account))

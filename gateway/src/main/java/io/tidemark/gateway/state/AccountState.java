@@ -51,11 +51,11 @@ public final class AccountState {
 
     boolean isOnlyRegrouping;
 
-/** Whether the account is leaving, has left or is expected. Only a request for one of its live orders has an event then. */
-public boolean isReleased;
+    /** Whether the account is leaving, has left or is expected. Only a request for one of its live orders has an event then. */
+    public boolean isReleased;
 
-/** Whether another gateway is its home. It has orders and positions only if it was moved while this gateway was lost. */
-public boolean isAbsent;
+    /** Whether another gateway is its home. It has orders and positions only if it was moved while this gateway was lost. */
+    public boolean isAbsent;
 
     /** Null unless a request of the account waits for credit or a lease. */
     public @Nullable ParkedQueue queue;
@@ -72,9 +72,9 @@ public boolean isAbsent;
     /** Is valid only if {@link #isBlocked}. */
     public Reason getBlockReason() {
         if (isReleased) {
-return Reason.ACCOUNT_MOVED;
-}
-return isOnlyRegrouping ? Reason.ACCOUNT_REGROUPED : Reason.KILL_SWITCH;
+            return Reason.ACCOUNT_MOVED;
+        }
+        return isOnlyRegrouping ? Reason.ACCOUNT_REGROUPED : Reason.KILL_SWITCH;
     }
 
     /** Returns the id that a new order must exceed. An undecided order uses up its id until it is rejected. */

@@ -1,8 +1,5 @@
 package io.tidemark.gateway.state;
 
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Snapshots;
@@ -13,7 +10,10 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,10 +78,10 @@ public final class AccountStates {
     }
 
     public int getGateway() {
-return gateway;
-}
+        return gateway;
+    }
 
-public LimitSlices getLimitSlices() {
+    public LimitSlices getLimitSlices() {
         return limits;
     }
 
@@ -108,7 +108,7 @@ public LimitSlices getLimitSlices() {
             boolean hasKillSwitch = settings.isBlocked(account.index);
             account.isOnlyRegrouping = !hasKillSwitch && referenceData.isRegrouping(account.index);
             account.isBlocked = hasKillSwitch || account.isOnlyRegrouping || account.isReleased;
-account.isAbsent = referenceData.getAccountGateway(account.index) != gateway;
+            account.isAbsent = referenceData.getAccountGateway(account.index) != gateway;
             if (account.group != referenceData.getAccountGroup(account.index)) {
                 setGroup(account, referenceData.getAccountGroup(account.index));
             }
@@ -116,17 +116,17 @@ account.isAbsent = referenceData.getAccountGateway(account.index) != gateway;
     }
 
     /** Blocks {@code index}, which is in range, and adds it if it is of another gateway. */
-public AccountState releaseAccount(int index) {
-AccountState account = accountsByIndex[index] == null ? addAccount(index) : accountsByIndex[index];
-account.isReleased = true;
-account.isBlocked = true;
-return account;
-}
+    public AccountState releaseAccount(int index) {
+        AccountState account = accountsByIndex[index] == null ? addAccount(index) : accountsByIndex[index];
+        account.isReleased = true;
+        account.isBlocked = true;
+        return account;
+    }
 
-public void writeSnapshot(DataOutput output) throws IOException {
-var releasedAccounts = new BitSet();
-accounts.forEach(account -> releasedAccounts.set(account.index, account.isReleased));
-Snapshots.writeBits(output, releasedAccounts);
+    public void writeSnapshot(DataOutput output) throws IOException {
+        var releasedAccounts = new BitSet();
+        accounts.forEach(account -> releasedAccounts.set(account.index, account.isReleased));
+        Snapshots.writeBits(output, releasedAccounts);
         for (AccountState account : accounts) {
             output.writeLong(account.lastSequence);
             output.writeLong(account.lastOrderId);
@@ -158,15 +158,15 @@ Snapshots.writeBits(output, releasedAccounts);
 
     public void readSnapshot(DataInput input) throws IOException {
         applySettings();
-var releasedAccounts = new BitSet();
-Snapshots.readBits(input, releasedAccounts);
-releasedAccounts.stream().forEach(this::releaseAccount);
-for (int index = 0; index < accountsByIndex.length; index++) {
-if (accountsByIndex[index] == null && settings.getReferenceData().getAccountGateway(index) == gateway) {
-addAccount(index);
-}
-}
-applySettings();
+        var releasedAccounts = new BitSet();
+        Snapshots.readBits(input, releasedAccounts);
+        releasedAccounts.stream().forEach(this::releaseAccount);
+        for (int index = 0; index < accountsByIndex.length; index++) {
+            if (accountsByIndex[index] == null && settings.getReferenceData().getAccountGateway(index) == gateway) {
+                addAccount(index);
+            }
+        }
+        applySettings();
         for (AccountState account : accounts) {
             account.lastSequence = input.readLong();
             account.lastOrderId = input.readLong();
@@ -188,20 +188,23 @@ applySettings();
     }
 
     private AccountState addAccount(int index) {
-ReferenceData referenceData = settings.getReferenceData();
-GatewayMember member = members.computeIfAbsent(referenceData.getAccountMember(index),
+        ReferenceData referenceData = settings.getReferenceData();
+        GatewayMember member = members.computeIfAbsent(
+                referenceData.getAccountMember(index),
                 owner -> new GatewayMember(
                         owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
         AccountState account = new AccountState(index, member);
         setGroup(account, referenceData.getAccountGroup(index));
-account.isAbsent = referenceData.getAccountGateway(index) != gateway;
-accountsByIndex[index] = account;
-insertAccount(accounts, account);
-insertAccount(member.accounts, account);
-return account;
-}
+        account.isAbsent = referenceData.getAccountGateway(index) != gateway;
+        accountsByIndex[index] = account;
+        insertAccount(accounts, account);
+        insertAccount(member.accounts, account);
+        return account;
+    }
 
-private static void insertAccount(List<AccountState> sortedAccounts, AccountState account) {
-sortedAccounts.add(-1 - Collections.binarySearch(sortedAccounts, account, Comparator.comparingInt(other -> other.index)), account);
-}
+    private static void insertAccount(List<AccountState> sortedAccounts, AccountState account) {
+        sortedAccounts.add(
+                -1 - Collections.binarySearch(sortedAccounts, account, Comparator.comparingInt(other -> other.index)),
+                account);
+    }
 }

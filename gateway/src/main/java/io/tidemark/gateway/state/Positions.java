@@ -104,12 +104,12 @@ public final class Positions {
     }
 
     /** Replaces the held lots of an account without orders by those that it has in {@code source}. */
-public void replaceLots(AccountState account, PositionStore source) {
-heldLots.copyAccount(source, account.index, account.index);
-initializeAccount(account);
-}
+    public void replaceLots(AccountState account, PositionStore source) {
+        heldLots.copyAccount(source, account.index, account.index);
+        initializeAccount(account);
+    }
 
-/** Writes each side with lots, ordered by account, contract and side. */
+    /** Writes each side with lots, ordered by account, contract and side. */
     public void writeSnapshot(DataOutput output) throws IOException {
         int sideCount = 0;
         for (AccountState account : accounts.getAccounts()) {
@@ -161,18 +161,18 @@ initializeAccount(account);
     }
 
     private void initializeAccounts() {
-accounts.getAccounts().forEach(this::initializeAccount);
-}
+        accounts.getAccounts().forEach(this::initializeAccount);
+    }
 
-private void initializeAccount(AccountState account) {
-            heldLots.reserveCapacity(account.index, heldLots.getEntryCount(account.index) + SPARE_ENTRY_COUNT);
-            heldLots.setCost(account.index, 0);
-            account.longLots = 0;
-            account.shortLots = 0;
-            for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {
-                account.longLots += heldLots.getEntryLongLots(account.index, entry);
-                account.shortLots += heldLots.getEntryShortLots(account.index, entry);
-}
+    private void initializeAccount(AccountState account) {
+        heldLots.reserveCapacity(account.index, heldLots.getEntryCount(account.index) + SPARE_ENTRY_COUNT);
+        heldLots.setCost(account.index, 0);
+        account.longLots = 0;
+        account.shortLots = 0;
+        for (int entry = 0; entry < heldLots.getEntryCount(account.index); entry++) {
+            account.longLots += heldLots.getEntryLongLots(account.index, entry);
+            account.shortLots += heldLots.getEntryShortLots(account.index, entry);
+        }
     }
 
     private static void writeSide(DataOutput output, AccountState account, int contractAndSide, long lots)

@@ -1,34 +1,33 @@
 package io.tidemark.ledger.change;
 
-import io.tidemark.protocol.wire.AccountReleasedDecoder;
-import java.util.function.BiConsumer;
-import java.util.BitSet;
-import io.tidemark.reference.model.Bounds;
-import io.tidemark.protocol.admin.Change;
-import java.util.stream.Collectors;
-import io.tidemark.protocol.admin.Command;
-import java.io.DataInput;
-import java.io.DataOutput;
 import io.tidemark.ledger.lease.GrantedLeases;
-import io.tidemark.reference.model.Handover;
-import java.io.IOException;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
+import io.tidemark.ledger.state.Shard;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tidemark.reference.ReferenceData;
-import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.AccountReleasedDecoder;
 import io.tidemark.protocol.wire.RegroupingStatusDecoder;
 import io.tidemark.protocol.wire.ReleaseAccountEncoder;
-import io.tidemark.protocol.Role;
-import io.tidemark.ledger.state.Shard;
-import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Handover;
 import io.tidemark.replication.entry.StateMachine;
-import java.util.concurrent.TimeUnit;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
-
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shard 0's part in moving accounts to another gateway. No credit moves.
@@ -102,8 +101,8 @@ final class AccountMoves {
     void checkIsNotMoving(int account) {
         for (Move move : movesByNumber.values()) {
             if (account >= 0 && move.accounts.get(account)) {
-                throw new InvalidInputException("account '" + shard.getReferenceData().getAccountName(account)
-                        + "' is moving to gateway " + move.target);
+                throw new InvalidInputException("account '"
+                        + shard.getReferenceData().getAccountName(account) + "' is moving to gateway " + move.target);
             }
         }
     }
@@ -143,7 +142,8 @@ final class AccountMoves {
         for (Move move : List.copyOf(movesByNumber.values())) {
             if (move.step == Move.Step.PREPARATION) {
                 checkPreparation(move);
-            } else if (move.step == Move.Step.ORDERS && (move.awaitedAccounts.isEmpty() || leases.isLost(move.source))) {
+            } else if (move.step == Move.Step.ORDERS
+                    && (move.awaitedAccounts.isEmpty() || leases.isLost(move.source))) {
                 move.step = Move.Step.FILLS;
                 shard.layout.listGroups(Role.ENGINE).forEach(engine -> sendRelease(move, move.awaitedAccounts, engine));
                 sendProbe(move);
@@ -275,12 +275,14 @@ final class AccountMoves {
     }
 
     private void sendRelease(Move move, BitSet accounts, int group) {
-        ReleaseAccountEncoder message = shard.writer.begin(new ReleaseAccountEncoder()).moveNumber(move.number);
+        ReleaseAccountEncoder message =
+                shard.writer.begin(new ReleaseAccountEncoder()).moveNumber(move.number);
         accounts.stream().forEach(account -> shard.writer.send(group, message.account(account)));
     }
 
     private void sendProbe(Move move) {
-        move.probeNumber = probes.sendProbe(ReferenceData.NOT_FOUND, shard.layout.listGroups(Role.ENGINE).toArray());
+        move.probeNumber = probes.sendProbe(
+                ReferenceData.NOT_FOUND, shard.layout.listGroups(Role.ENGINE).toArray());
         move.awaitedProbeCount = shard.layout.engineCount() * shard.layout.shardCount();
     }
 

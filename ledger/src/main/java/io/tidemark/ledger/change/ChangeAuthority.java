@@ -1,18 +1,11 @@
 package io.tidemark.ledger.change;
 
-import io.tidemark.protocol.wire.AccountReleasedDecoder;
-import org.agrona.DirectBuffer;
-import java.util.stream.IntStream;
-import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.MovedPositionDecoder;
-import java.util.Optional;
-import io.tidemark.protocol.wire.PositionCorrectionDecoder;
-import io.tidemark.control.PositionPlanner;
 import io.tidemark.control.ChangePlan;
 import io.tidemark.control.ChangeSubjects;
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
 import io.tidemark.control.ParsedCommand;
+import io.tidemark.control.PositionPlanner;
 import io.tidemark.control.RecentDecisions;
 import io.tidemark.control.user.KillSwitchPlanner;
 import io.tidemark.control.user.UserDescriptions;
@@ -20,6 +13,7 @@ import io.tidemark.ledger.lease.GrantedLeases;
 import io.tidemark.ledger.settlement.NegativeBalances;
 import io.tidemark.ledger.settlement.SettlementReview;
 import io.tidemark.ledger.state.Shard;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
@@ -27,9 +21,12 @@ import io.tidemark.protocol.admin.CommandKeys;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.wire.AccountReleasedDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.CorrectionResultDecoder;
 import io.tidemark.protocol.wire.LoggedCommandDecoder;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
+import io.tidemark.protocol.wire.PositionCorrectionDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.RegroupingStatusDecoder;
 import io.tidemark.reference.ReferenceUpdate;
@@ -43,10 +40,13 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,7 @@ public final class ChangeAuthority {
     private final RecentDecisions decisions = new RecentDecisions();
     private final PositionCorrections corrections;
     private final Regroupings regroupings;
-private final AccountMoves moves;
+    private final AccountMoves moves;
     private long changeCount;
     private @Nullable ProbedSettlement probedSettlement;
 
@@ -101,7 +101,7 @@ private final AccountMoves moves;
         this.leases = leases;
         corrections = new PositionCorrections(shard);
         regroupings = new Regroupings(shard, leases);
-moves = new AccountMoves(shard, leases, regroupings, changeLog);
+        moves = new AccountMoves(shard, leases, regroupings, changeLog);
     }
 
     public void onCommand(LoggedCommandDecoder command) {
@@ -124,10 +124,10 @@ moves = new AccountMoves(shard, leases, regroupings, changeLog);
         }
         String description = planner.describeCommand(request.command());
         changeLog.addCommand(command, description);
-if (request.command() instanceof Command.MoveCommand move) {
-startMove(command, move);
-return;
-}
+        if (request.command() instanceof Command.MoveCommand move) {
+            startMove(command, move);
+            return;
+        }
         ChangePlan plan = planOrReject(request.key(), () -> {
             ChangePlan validPlan = command.getPlan(planner, shard.getReferenceData());
             decisions.checkIsLatest(command, shard.getReferenceData(), shard.getNowNs());
@@ -149,39 +149,40 @@ return;
     }
 
     /** A settlement removes expired positions at the shards and the gateways at different times, so it excludes a move. */
-private void startMove(ParsedCommand command, Command.MoveCommand move) {
-String key = command.request.key();
-try {
-decisions.checkIsLatest(command, shard.getReferenceData(), shard.getNowNs());
-if (isSettling()) {
-throw new InvalidInputException("a settlement is in progress");
-}
-moves.startMove(key, move, this::checkIsNotCorrected);
-decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
-} catch (InvalidInputException error) {
-changeLog.finishCommand(key, Change.Status.REJECTED, String.valueOf(error.getMessage()));
-}
-}
+    private void startMove(ParsedCommand command, Command.MoveCommand move) {
+        String key = command.request.key();
+        try {
+            decisions.checkIsLatest(command, shard.getReferenceData(), shard.getNowNs());
+            if (isSettling()) {
+                throw new InvalidInputException("a settlement is in progress");
+            }
+            moves.startMove(key, move, this::checkIsNotCorrected);
+            decisions.addDecision(command, shard.getReferenceData(), shard.getNowNs());
+        } catch (InvalidInputException error) {
+            changeLog.finishCommand(key, Change.Status.REJECTED, String.valueOf(error.getMessage()));
+        }
+    }
 
-/** Any shard passes a gateway's response on to shard 0. */
-public void onAccountReleased(DirectBuffer buffer, int offset) {
-if (shard.index == LedgerRequest.AUTHORITY_SHARD) {
-moves.onReleased(Messages.wrapDecoder(new AccountReleasedDecoder(), buffer, offset));
-} else {
-forwardMessage(shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD), buffer, offset);
-}
-}
+    /** Any shard passes a gateway's response on to shard 0. */
+    public void onAccountReleased(DirectBuffer buffer, int offset) {
+        if (shard.index == LedgerRequest.AUTHORITY_SHARD) {
+            moves.onReleased(Messages.wrapDecoder(new AccountReleasedDecoder(), buffer, offset));
+        } else {
+            forwardMessage(shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD), buffer, offset);
+        }
+    }
 
-public void onMovedPosition(DirectBuffer buffer, int offset) {
-int account = Messages.wrapDecoder(new MovedPositionDecoder(), buffer, offset).account();
-forwardMessage(shard.getReferenceData().getAccountGateway(account), buffer, offset);
-}
+    public void onMovedPosition(DirectBuffer buffer, int offset) {
+        int account =
+                Messages.wrapDecoder(new MovedPositionDecoder(), buffer, offset).account();
+        forwardMessage(shard.getReferenceData().getAccountGateway(account), buffer, offset);
+    }
 
-private void forwardMessage(int group, DirectBuffer buffer, int offset) {
-shard.outbox.send(group, buffer, offset, Messages.getFixedLength(buffer, offset));
-}
+    private void forwardMessage(int group, DirectBuffer buffer, int offset) {
+        shard.outbox.send(group, buffer, offset, Messages.getFixedLength(buffer, offset));
+    }
 
-public void onBoundRequest(PriceBoundDecoder request) {
+    public void onBoundRequest(PriceBoundDecoder request) {
         ChangePlan plan = planner.planBound(request.contract(), request.price());
         var rollout = new Rollout(++changeCount, NO_KEY, plan, shard.getReferenceData());
         rolloutsByNumber.put(rollout.changeNumber, rollout);
@@ -209,12 +210,12 @@ public void onBoundRequest(PriceBoundDecoder request) {
 
     public void onRegroupingStatus(RegroupingStatusDecoder status) {
         regroupings.onStatus(status);
-moves.onProbeStatus(status);
+        moves.onProbeStatus(status);
     }
 
     public void advanceRollouts() {
         regroupings.advanceRegroupings((key, update) -> startRollout(key, planner.planRegroupingStep(update)));
-moves.advanceMoves((key, updates) -> startRollout(key, planner.planMove(updates)));
+        moves.advanceMoves((key, updates) -> startRollout(key, planner.planMove(updates)));
         if (probedSettlement != null) {
             checkProbe(probedSettlement);
         }
@@ -239,9 +240,9 @@ moves.advanceMoves((key, updates) -> startRollout(key, planner.planMove(updates)
                 if (rollout.plan.kind() != ChangePlan.Kind.PRICE_BOUND
                         && (step == null || !regroupings.tryContinue(rollout.key, step))) {
                     String outcome = rollout.describeOutcome(shard.layout, deficits);
-if (!moves.tryComplete(rollout.key, outcome)) {
-changeLog.completeCommand(rollout.key, outcome);
-}
+                    if (!moves.tryComplete(rollout.key, outcome)) {
+                        changeLog.completeCommand(rollout.key, outcome);
+                    }
                 }
                 rollouts.remove();
                 // A lost gateway has the terms and the spreads in its channel, but cannot announce them.
@@ -265,8 +266,8 @@ changeLog.completeCommand(rollout.key, outcome);
                 .filter(rollout -> rollout.key.equals(change.key()))
                 .findFirst()
                 .map(rollout -> rollout.describeProgress(shard.layout))
-.or(() -> Optional.ofNullable(moves.describeProgress(change.key())))
-.map(progress -> change.withStatus(change.status(), progress))
+                .or(() -> Optional.ofNullable(moves.describeProgress(change.key())))
+                .map(progress -> change.withStatus(change.status(), progress))
                 .orElseGet(() -> change.withStatus(change.status(), regroupings.describeProgress(change.key())));
     }
 
@@ -295,7 +296,7 @@ changeLog.completeCommand(rollout.key, outcome);
         Snapshots.writeEach(output, rolloutsByNumber.values(), rollout -> rollout.writeSnapshot(output));
         corrections.writeSnapshot(output);
         regroupings.writeSnapshot(output);
-moves.writeSnapshot(output);
+        moves.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -311,7 +312,7 @@ moves.writeSnapshot(output);
         });
         corrections.readSnapshot(input);
         regroupings.readSnapshot(input);
-moves.readSnapshot(input);
+        moves.readSnapshot(input);
     }
 
     /**
@@ -409,9 +410,9 @@ moves.readSnapshot(input);
         ChangePlan.Kind kind = plan.kind();
         var subjects = new ChangeSubjects(plan, shard.getReferenceData());
         if (kind == ChangePlan.Kind.SETTLEMENT && moves.hasMoves()) {
-throw new InvalidInputException("a move of accounts is in progress");
-}
-if (isSettling()
+            throw new InvalidInputException("a move of accounts is in progress");
+        }
+        if (isSettling()
                 && (kind == ChangePlan.Kind.SETTLEMENT
                         || kind == ChangePlan.Kind.MARK
                         || kind == ChangePlan.Kind.GAIN_RELEASE
@@ -421,13 +422,13 @@ if (isSettling()
         }
         if (kind == ChangePlan.Kind.POSITION) {
             corrections.checkPlan(plan);
-PositionCorrectionDecoder correction = PositionPlanner.decodePlan(plan);
-IntStream.of(correction.buyer(), correction.seller()).forEach(moves::checkIsNotMoving);
+            PositionCorrectionDecoder correction = PositionPlanner.decodePlan(plan);
+            IntStream.of(correction.buyer(), correction.seller()).forEach(moves::checkIsNotMoving);
         }
         ReferenceUpdate.RegroupingUpdate regrouping = subjects.findRegrouping();
         if (regrouping != null) {
             checkIsNotCorrected(regrouping.account());
-moves.checkIsNotMoving(regrouping.account());
+            moves.checkIsNotMoving(regrouping.account());
         }
 
         int maxCount = senderMember == null ? MAX_ROLLOUT_COUNT : MAX_MEMBER_ROLLOUT_COUNT;
@@ -442,14 +443,16 @@ moves.checkIsNotMoving(regrouping.account());
     }
 
     private boolean isSettling() {
-return probedSettlement != null || streamRollouts(ChangePlan.Kind.SETTLEMENT).findAny().isPresent();
-}
+        return probedSettlement != null
+                || streamRollouts(ChangePlan.Kind.SETTLEMENT).findAny().isPresent();
+    }
 
-private void checkIsNotCorrected(int account) {
-corrections.checkIsNotCorrected(account, streamRollouts(ChangePlan.Kind.POSITION).map(rollout -> rollout.plan));
-}
+    private void checkIsNotCorrected(int account) {
+        corrections.checkIsNotCorrected(
+                account, streamRollouts(ChangePlan.Kind.POSITION).map(rollout -> rollout.plan));
+    }
 
-private Stream<Rollout> streamRollouts(ChangePlan.Kind kind) {
+    private Stream<Rollout> streamRollouts(ChangePlan.Kind kind) {
         return rolloutsByNumber.values().stream().filter(rollout -> rollout.plan.kind() == kind);
     }
 }

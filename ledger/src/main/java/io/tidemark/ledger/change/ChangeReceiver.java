@@ -1,8 +1,6 @@
 package io.tidemark.ledger.change;
 
 import io.tidemark.ledger.funds.Confirmations;
-import io.tidemark.protocol.wire.MovedPositionEncoder;
-import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.ledger.funds.FundsMonitor;
 import io.tidemark.ledger.limits.ExceededLimits;
 import io.tidemark.ledger.limits.PositionLimits;
@@ -29,6 +27,7 @@ import io.tidemark.protocol.wire.GainReleaseDecoder;
 import io.tidemark.protocol.wire.HeldLotsChangeDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
+import io.tidemark.protocol.wire.MovedPositionEncoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
@@ -39,6 +38,7 @@ import io.tidemark.protocol.wire.UserUpdateDecoder;
 import io.tidemark.protocol.wire.UsersImportedDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.reference.settings.RegroupingProbes;
 import java.io.DataInput;
@@ -64,7 +64,7 @@ public final class ChangeReceiver {
     private final Settlement settlement;
     private final FundsMonitor monitor;
     private final TermsCredits termsCredits;
-private final Confirmations confirmations;
+    private final Confirmations confirmations;
     private final List<PendingChange> pendingChanges = new ArrayList<>();
 
     /** The limits that the messages since the last {@code ChangeEnd} have changed. */
@@ -78,8 +78,9 @@ private final Confirmations confirmations;
             PositionLimits limits,
             Settlement settlement,
             FundsMonitor monitor,
-            TermsCredits termsCredits, Confirmations confirmations) {
-this.confirmations = confirmations;
+            TermsCredits termsCredits,
+            Confirmations confirmations) {
+        this.confirmations = confirmations;
         this.monitor = monitor;
         this.termsCredits = termsCredits;
         this.shard = shard;
@@ -207,32 +208,33 @@ this.confirmations = confirmations;
             limits.moveHeldLots(
                     move.account(), previousData.getAccountGroup(move.account()), members.getAccountPositions());
         } else if (update instanceof ReferenceUpdate.SetAccountGateway move) {
-onAccountMoved(move.account(), previousData.getAccountGateway(move.account()));
-} else if (update instanceof ReferenceUpdate.EndRegrouping end) {
+            onAccountMoved(move.account(), previousData.getAccountGateway(move.account()));
+        } else if (update instanceof ReferenceUpdate.EndRegrouping end) {
             changedResources.addAll(
                     limits.recallExceededLimits(shard.getReferenceData().getAccountGroup(end.account())));
         }
     }
 
     private void onAccountMoved(int account, int sourceGateway) {
-LedgerMember member = members.findMember(shard.getReferenceData().getAccountMember(account));
-if (member == null) {
-return;
-}
-confirmations.onAccountMoved(member, account, sourceGateway);
-PositionStore positions = members.getAccountPositions();
-for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
-shard.writer.send(
-shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD),
-shard.writer.begin(new MovedPositionEncoder())
-.longLots(positions.getEntryLongLots(account, entry))
-.shortLots(positions.getEntryShortLots(account, entry))
-.account(account)
-.contract(positions.getEntryContract(account, entry)));
-}
-}
+        LedgerMember member = members.findMember(shard.getReferenceData().getAccountMember(account));
+        if (member == null) {
+            return;
+        }
+        confirmations.onAccountMoved(member, account, sourceGateway);
+        PositionStore positions = members.getAccountPositions();
+        for (int entry = 0; entry < positions.getEntryCount(account); entry++) {
+            shard.writer.send(
+                    shard.layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD),
+                    shard.writer
+                            .begin(new MovedPositionEncoder())
+                            .longLots(positions.getEntryLongLots(account, entry))
+                            .shortLots(positions.getEntryShortLots(account, entry))
+                            .account(account)
+                            .contract(positions.getEntryContract(account, entry)));
+        }
+    }
 
-private void onProbe(RegroupingProbeDecoder probe) {
+    private void onProbe(RegroupingProbeDecoder probe) {
         if (probe.forward() == Flag.TRUE) {
             RegroupingProbes.forwardProbe(probe, /* isBusy= */ false, shard.layout, shard.writer);
         } else {

@@ -1,16 +1,15 @@
 package io.tidemark.ledger.change;
 
-import java.util.ArrayList;
-import java.util.BitSet;
+import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.reference.model.Handover;
 import java.io.DataInput;
 import java.io.DataOutput;
-import io.tidemark.reference.model.Handover;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import io.tidemark.protocol.base.Snapshots;
 import java.util.TreeMap;
-
 
 /** The progress of one move of accounts between two gateways. */
 final class Move {

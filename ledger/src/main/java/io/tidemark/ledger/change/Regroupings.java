@@ -198,16 +198,17 @@ final class Regroupings {
         regrouping.awaitedCount = regrouping.step == Step.ORDERS ? 1 : receivers.length * layout.shardCount();
         regrouping.isBusy = false;
         regrouping.probeTimeNs = StateMachine.NO_DEADLINE;
-}
+    }
 
-/** Returns the number of the probe. */
-long sendProbe(int account, int[] receivers) {
-RegroupingProbeEncoder probe = shard.writer
+    /** Returns the number of the probe. */
+    long sendProbe(int account, int[] receivers) {
+        RegroupingProbeEncoder probe = shard.writer
                 .begin(new RegroupingProbeEncoder())
-                .probeNumber(++probeCount).account(account)
+                .probeNumber(++probeCount)
+                .account(account)
                 .forward(Flag.TRUE)
                 .busy(Flag.FALSE);
         IntStream.of(receivers).forEach(group -> shard.writer.send(group, probe));
-return probeCount;
+        return probeCount;
     }
 }

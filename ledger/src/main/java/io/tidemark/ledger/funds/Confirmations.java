@@ -93,12 +93,12 @@ public final class Confirmations {
             return;
         }
         boolean isCurrent = message.epoch() >= shard.lender.getFirstUnreclaimedEpoch(gateway);
-if (isCurrent && shard.getReferenceData().getAccountGateway(message.account()) != gateway) {
-// A gateway that has lost the account knows outdated positions, but its loan has paid the reserve.
-LedgerMember member = members.getAccountMember(message.account());
-shard.lender.settleFill(shard.getFundsPool(member), gateway, message.epoch(), message.spentReserve());
-members.markChanged(member);
-} else if (isCurrent) {
+        if (isCurrent && shard.getReferenceData().getAccountGateway(message.account()) != gateway) {
+            // A gateway that has lost the account knows outdated positions, but its loan has paid the reserve.
+            LedgerMember member = members.getAccountMember(message.account());
+            shard.lender.settleFill(shard.getFundsPool(member), gateway, message.epoch(), message.spentReserve());
+            members.markChanged(member);
+        } else if (isCurrent) {
             LedgerMember member = members.getAccountMember(message.account());
             AccountCredit credit = credits.getOrAddCredit(message.account());
             startEpoch(member, credit, message.epoch());
@@ -115,15 +115,15 @@ members.markChanged(member);
     }
 
     /** The account has no order that can trade, and the shard has all of its fills. Its new gateway starts with those positions, in any epoch. */
-public void onAccountMoved(LedgerMember member, int account, int sourceGateway) {
-AccountCredit credit = credits.getOrAddCredit(account);
-addWithheldCredit(member, credit, sourceGateway, -credit.withheldCredit);
-endReserve(member, credit);
-credit.epoch = 0;
-changePositions(member, credit, () -> copyReportedPositions(account));
-}
+    public void onAccountMoved(LedgerMember member, int account, int sourceGateway) {
+        AccountCredit credit = credits.getOrAddCredit(account);
+        addWithheldCredit(member, credit, sourceGateway, -credit.withheldCredit);
+        endReserve(member, credit);
+        credit.epoch = 0;
+        changePositions(member, credit, () -> copyReportedPositions(account));
+    }
 
-/** A gateway of release 0.4.0 knew other positions than the importer. It confirms them in its first entry. */
+    /** A gateway of release 0.4.0 knew other positions than the importer. It confirms them in its first entry. */
     public void onFillAck(FillAckDecoder ack) {
         startEpoch(members.getAccountMember(ack.account()), credits.getOrAddCredit(ack.account()), ack.epoch());
     }
@@ -264,12 +264,12 @@ changePositions(member, credit, () -> copyReportedPositions(account));
     }
 
     private void addWithheldCredit(LedgerMember member, AccountCredit credit, long cents) {
-addWithheldCredit(member, credit, shard.getReferenceData().getAccountGateway(credit.account), cents);
-}
+        addWithheldCredit(member, credit, shard.getReferenceData().getAccountGateway(credit.account), cents);
+    }
 
-private void addWithheldCredit(LedgerMember member, AccountCredit credit, int gateway, long cents) {
-if (cents != 0) {
-credit.withheldCredit += cents;
+    private void addWithheldCredit(LedgerMember member, AccountCredit credit, int gateway, long cents) {
+        if (cents != 0) {
+            credit.withheldCredit += cents;
             shard.lender.addWithheldCredit(shard.getFundsPool(member), gateway, credit.epoch, cents);
             members.markChanged(member);
         }

@@ -1,10 +1,9 @@
 package io.tidemark.reference.model;
 
+import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import io.tidemark.protocol.base.Snapshots;
-
 
 /**
  * What an account takes to its next gateway, apart from its positions.
@@ -12,16 +11,24 @@ import io.tidemark.protocol.base.Snapshots;
  * @param sourcePosition the position behind the account's last event at its previous gateway, or {@link #LOST_POSITION}
  * @param lastFixId the next gateway gives FIX orders lower ids
  */
-public record Handover(long sourcePosition, long lastSequence, long lastOrderId, long previousDayOrderId, long lastFixId) {
+public record Handover(
+        long sourcePosition, long lastSequence, long lastOrderId, long previousDayOrderId, long lastFixId) {
     public static final long LOST_POSITION = -1;
 
-    /** A range has more numbers than a gateway issues in years. The FIX ids of 909 ranges lie above the ids of the desk's orders. */
-    private static final int RANGE_SHIFT = 40;
+    /** A range of sequence numbers also has room for what recoveries add: the age of each backup in microseconds, up to two years. */
+    private static final int RANGE_SHIFT = 46;
+
+    /** A range has more ids than a gateway issues in years, and 909 of them lie above the ids of the desk's orders. */
+    private static final int FIX_RANGE_SHIFT = 40;
 
     /** Returns the handover from a lost gateway, whose sequence numbers and FIX ids are all in ranges below {@code range}. */
     public static Handover createLost(int range, long lastOrderId) {
-        long rangeStart = (long) range << RANGE_SHIFT;
-        return new Handover(LOST_POSITION, rangeStart, lastOrderId, /* previousDayOrderId= */ 0, -rangeStart);
+        return new Handover(
+                LOST_POSITION,
+                (long) range << RANGE_SHIFT,
+                lastOrderId,
+                /* previousDayOrderId= */ 0,
+                -((long) range << FIX_RANGE_SHIFT));
     }
 
     public static int toRange(long sequence) {

@@ -52,7 +52,7 @@ public final class ApiRouter {
         MarkRoutes.addRoutes(api);
         SpreadRoutes.addRoutes(api);
         CorrectionRoutes.addRoutes(api);
-MoveRoutes.addRoutes(api);
+        MoveRoutes.addRoutes(api);
         CancelRoutes.addRoutes(api);
         UserRoutes.addRoutes(api, userDescriber);
         new OverviewRoutes(context.sessions.getTopology()).addRoutes(api);

@@ -1,10 +1,9 @@
 package io.tidemark.server.api;
 
-import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.protocol.admin.Command;
-import java.io.IOException;
+import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.http.Response;
-
+import java.io.IOException;
 
 /** The operations that move accounts to another gateway. The record is their body, which JSON parsing needs to be public. */
 public final class MoveRoutes {

@@ -74,7 +74,9 @@ record DirectoryWriter(
             rows.next()
                     .account(account)
                     .member(referenceData.getAccountMember(account))
-                    .gateway(referenceData.getAccountGateway(account)).moveCount(referenceData.getMoveCount(account)).firstSequence(referenceData.getFirstSequence(account))
+                    .gateway(referenceData.getAccountGateway(account))
+                    .moveCount(referenceData.getMoveCount(account))
+                    .firstSequence(referenceData.getFirstSequence(account))
                     .name(referenceData.getAccountName(account));
         }
     }

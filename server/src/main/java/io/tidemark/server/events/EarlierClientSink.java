@@ -1,6 +1,5 @@
 package io.tidemark.server.events;
 
-import org.agrona.ExpandableArrayBuffer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.net.FrameSink;
@@ -10,7 +9,7 @@ import io.tidemark.protocol.wire.EventBatchDecoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Sends events to a client of release 0.4.0 or earlier, which fails on the reasons of the desk's corrections. It gets their fills without
@@ -20,7 +19,7 @@ public final class EarlierClientSink implements FrameSink {
     private static final int FIRST_VERSION_WITH_CORRECTIONS = 5;
 
     private final FrameSink sink;
-private final ExpandableArrayBuffer copy = new ExpandableArrayBuffer();
+    private final ExpandableArrayBuffer copy = new ExpandableArrayBuffer();
     private final AccountEventDecoder decoder = new AccountEventDecoder();
 
     private EarlierClientSink(FrameSink sink) {
@@ -42,22 +41,24 @@ private final ExpandableArrayBuffer copy = new ExpandableArrayBuffer();
         if (Messages.getTemplateId(buffer, offset) != EventBatchDecoder.TEMPLATE_ID) {
             return sink.send(buffer, offset, length);
         }
-int copyLength = EventBatchWriter.HEADER_LENGTH;
-copy.putBytes(0, buffer, offset, copyLength);
-for (int start = copyLength; start < length; start += EventRing.EVENT_LENGTH) {
-if (Messages.getTemplateId(buffer, offset + start) == AccountEventDecoder.TEMPLATE_ID) {
-copy.putBytes(copyLength, buffer, offset + start, EventRing.EVENT_LENGTH);
-replaceReason(copyLength);
-copyLength += EventRing.EVENT_LENGTH;
-}
-}
-return sink.send(copy, 0, copyLength);
-}
+        int copyLength = EventBatchWriter.HEADER_LENGTH;
+        copy.putBytes(0, buffer, offset, copyLength);
+        for (int start = copyLength; start < length; start += EventRing.EVENT_LENGTH) {
+            if (Messages.getTemplateId(buffer, offset + start) == AccountEventDecoder.TEMPLATE_ID) {
+                copy.putBytes(copyLength, buffer, offset + start, EventRing.EVENT_LENGTH);
+                replaceReason(copyLength);
+                copyLength += EventRing.EVENT_LENGTH;
+            }
+        }
+        return sink.send(copy, 0, copyLength);
+    }
 
-private void replaceReason(int offset) {
-Reason reason = Messages.wrapDecoder(decoder, copy, offset).reason();
-if (DeskOrderIds.isKind(reason) || reason == Reason.ACCOUNT_REGROUPED || reason == Reason.ACCOUNT_MOVED) {
-new AccountEventEncoder().wrap(copy, offset + Messages.HEADER_LENGTH).reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : Reason.CANCEL_REQUESTED);
-}
-}
+    private void replaceReason(int offset) {
+        Reason reason = Messages.wrapDecoder(decoder, copy, offset).reason();
+        if (DeskOrderIds.isKind(reason) || reason == Reason.ACCOUNT_REGROUPED || reason == Reason.ACCOUNT_MOVED) {
+            new AccountEventEncoder()
+                    .wrap(copy, offset + Messages.HEADER_LENGTH)
+                    .reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : Reason.CANCEL_REQUESTED);
+        }
+    }
 }

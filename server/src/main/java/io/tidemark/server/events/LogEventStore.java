@@ -123,16 +123,16 @@ public final class LogEventStore implements EventStore {
 
     private LogReplayer<Gateway> openReplayer(long minSnapshotIndex) throws IOException {
         GatewayListener listener = new GatewayListener() {
-@Override
-public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
-eventSink.onAccountEvent(position, member, buffer, offset, length);
-}
+            @Override
+            public void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length) {
+                eventSink.onAccountEvent(position, member, buffer, offset, length);
+            }
 
-@Override
-public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
-onAccountEvent(position, member, buffer, offset, length);
-}
-};
+            @Override
+            public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
+                onAccountEvent(position, member, buffer, offset, length);
+            }
+        };
         return new LogReplayer<>(
                 new CommittedLogReader(disk, minSnapshotIndex),
                 groupCount,

@@ -47,7 +47,9 @@ final class AcceptLatencyRecorder implements EventStream.EventObserver {
             return;
         }
         long requestId = event.requestId();
-        if (requestId < startRequestId || requestId >= endRequestId || Messages.getTemplateId(buffer, offset) != AccountEventDecoder.TEMPLATE_ID) {
+        if (requestId < startRequestId
+                || requestId >= endRequestId
+                || Messages.getTemplateId(buffer, offset) != AccountEventDecoder.TEMPLATE_ID) {
             return;
         }
         long oldestBatch = Math.max(0, batchCount - BATCH_CAPACITY);

@@ -2,10 +2,10 @@ package io.tidemark.server.session;
 
 import static io.tidemark.server.session.client.ProtocolViolationException.createUnexpected;
 
-import io.tidemark.protocol.wire.DirectoryDecoder;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.wire.DirectoryDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
@@ -50,7 +50,7 @@ final class BatchIntake {
     private final RoleService service;
     private final long clientId;
     private final int member;
-private final boolean knowsMoves;
+    private final boolean knowsMoves;
     private final LongSupplier nextRequestIdSource;
     private final RequestChecker checker;
     private final ClientOutput output;
@@ -84,7 +84,7 @@ private final boolean knowsMoves;
         this.checker = checker;
         clientId = client.options().clientId();
         member = client.identity().getUserId();
-knowsMoves = client.options().schemaVersion() >= DirectoryDecoder.AccountsDecoder.moveCountSinceVersion();
+        knowsMoves = client.options().schemaVersion() >= DirectoryDecoder.AccountsDecoder.moveCountSinceVersion();
         output = client.output();
         rateLimiter = new RateLimiter(service.getTuning().getLong(Setting.MAX_REQUESTS_PER_SECOND));
         firstUnappliedId = nextRequestIdSource.getAsLong();
@@ -186,7 +186,7 @@ knowsMoves = client.options().schemaVersion() >= DirectoryDecoder.AccountsDecode
 
     private void writeResult(long requestId, Reason reason) {
         Reason knownReason = reason == Reason.ACCOUNT_MOVED && !knowsMoves ? Reason.UNKNOWN_ACCOUNT : reason;
-output.sendReply(output.beginReply(result).requestId(requestId).reason(knownReason));
+        output.sendReply(output.beginReply(result).requestId(requestId).reason(knownReason));
     }
 
     private long checkHeader(UnsafeBuffer buffer, int offset, int length) throws ProtocolViolationException {

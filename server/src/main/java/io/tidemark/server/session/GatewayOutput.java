@@ -26,11 +26,11 @@ final class GatewayOutput implements GatewayListener {
     }
 
     @Override
-public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
-onAccountEvent(position, member, buffer, offset, length);
-}
+    public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
+        onAccountEvent(position, member, buffer, offset, length);
+    }
 
-@Override
+    @Override
     public void onRequestResult(long clientId, long requestId, Reason reason) {
         service.routeRequestResult(clientId, requestId, reason);
     }

@@ -1,9 +1,9 @@
 package io.tidemark.model;
 
-import io.tidemark.model.move.MoveModel;
 import io.tidemark.model.accept.AcceptModel;
 import io.tidemark.model.check.Check;
 import io.tidemark.model.escrow.EscrowConfiguration;
+import io.tidemark.model.move.MoveModel;
 import io.tidemark.model.protocol.ProtocolConfiguration;
 import io.tidemark.model.recovery.RecoveryModel;
 import io.tidemark.model.search.Outcome;
@@ -56,7 +56,8 @@ public final class ModelCheck implements Callable<Integer> {
                         ProtocolConfiguration.createChecks(),
                         EscrowConfiguration.createChecks(),
                         RecoveryModel.createChecks(),
-                        AcceptModel.createChecks(), MoveModel.createChecks())
+                        AcceptModel.createChecks(),
+                        MoveModel.createChecks())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -45,11 +45,11 @@ final class OutputDigest implements OutputListener, MessageSink {
     }
 
     @Override
-public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
-hash = computeHash(hash + position, buffer, offset, length);
-}
+    public void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {
+        hash = computeHash(hash + position, buffer, offset, length);
+    }
 
-@Override
+    @Override
     public void onRequestResult(long clientId, long requestId, Reason reason) {
         hash = (hash + requestId) * MULTIPLIER + reason.value();
         if (listener != null) {

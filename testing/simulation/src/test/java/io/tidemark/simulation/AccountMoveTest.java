@@ -1,23 +1,22 @@
 package io.tidemark.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidemark.audit.promise.AuditedEvent;
-import org.junit.jupiter.api.BeforeEach;
 import io.tidemark.protocol.admin.Command;
-import io.tidemark.protocol.wire.Effect;
-import java.util.List;
-import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.admin.Scope;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.simulated.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Account 0 is on gateway 0, and starts with 4 long lots of contract 0, whose margin is $400 of its member's $1,000. */
 class AccountMoveTest extends ScriptedTest {
     private static final int ACCOUNT = 0;
-    private static final long FIRST_SEQUENCE_AFTER_LOSS = (1L << 40) + 1;
+    private static final long FIRST_SEQUENCE_AFTER_LOSS = (1L << 46) + 1;
 
     @BeforeEach
     void openPosition() {
@@ -102,8 +101,7 @@ class AccountMoveTest extends ScriptedTest {
 
     @Test
     void returningGatewayConfirmsNoOutdatedHedge() {
-        assertSucceeds(
-                createCommand(new Command.AddAccounts(List.of(new Command.NewAccount("H", "M1", 0, null)))));
+        assertSucceeds(createCommand(new Command.AddAccounts(List.of(new Command.NewAccount("H", "M1", 0, null)))));
         int account = exchange.getReferenceData().requireAccount("H");
         assertSucceeds(
                 createSell(ACCOUNT + 1, 2, "100"),
@@ -120,7 +118,8 @@ class AccountMoveTest extends ScriptedTest {
         // The gateway starts its next epoch with shard 1, and learns of the move only from shard 0.
         exchange.getCluster().blockGroupLink(exchange.getLayout().getShardGroup(0), 0);
         exchange.getCluster().startStoppedNodes();
-        exchange.waitUntil("the gateway is in its next epoch", () -> exchange.getGateway(0).getEpoch() == 1);
+        exchange.waitUntil(
+                "the gateway is in its next epoch", () -> exchange.getGateway(0).getEpoch() == 1);
         runForMs(500);
 
         assertThat(exchange.getLedgerFunds(1).collected()).isEqualTo(collected);

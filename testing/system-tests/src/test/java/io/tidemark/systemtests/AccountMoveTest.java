@@ -2,33 +2,33 @@ package io.tidemark.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.AccountSnapshot;
+import io.tidemark.client.EventListener;
+import io.tidemark.client.MemberClient;
+import io.tidemark.client.Order;
+import io.tidemark.client.OrderEvent;
+import io.tidemark.protocol.admin.GatewayQuery;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import io.tidemark.reference.exchange.Exchange;
-import io.tidemark.protocol.admin.GatewayQuery;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
 import java.util.stream.LongStream;
-import java.util.Map;
-import io.tidemark.client.MemberClient;
-import io.tidemark.cli.cluster.NodeReport;
-import io.tidemark.client.OrderEvent;
-import java.nio.file.Path;
-import io.tidemark.protocol.wire.Reason;
-import io.tidemark.reference.ReferenceData;
-import io.tidemark.protocol.wire.Side;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.Test;
-import io.tidemark.protocol.wire.UserRole;
-import io.tidemark.client.Order;
-import io.tidemark.client.EventListener;
-import io.tidemark.client.AccountSnapshot;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Moves of accounts on real processes, as the Java client and a FIX client see them. */
 @Timeout(240)
@@ -101,7 +101,8 @@ class AccountMoveTest {
         OrderEvent last = client.placeOrder(createBuy(++lastOrderId)).get();
 
         assertThat(responses).extracting(OrderEvent::reason).isSubsetOf(Reason.NONE, Reason.ACCOUNT_MOVED);
-        assertThat(List.copyOf(listener.sequences)).startsWith(LongStream.rangeClosed(1, last.sequence()).boxed().toArray(Long[]::new));
+        assertThat(List.copyOf(listener.sequences))
+                .startsWith(LongStream.rangeClosed(1, last.sequence()).boxed().toArray(Long[]::new));
         assertThat(listener.gaps).isEmpty();
     }
 
@@ -138,7 +139,9 @@ class AccountMoveTest {
 
         TestCluster.waitUntil(
                 "the move completes",
-                () -> cluster.runCommand("desk", "move-account", "--all-from", 0, "--gateway", 1).exitCode() == 0);
+                () -> cluster.runCommand("desk", "move-account", "--all-from", 0, "--gateway", 1)
+                                .exitCode()
+                        == 0);
 
         assertThat(listener.gaps.take()).isZero();
         TestCluster.waitUntil("the snapshot arrives", () -> listener.snapshots.containsKey("A"));
@@ -153,7 +156,10 @@ class AccountMoveTest {
             cluster.resumeNode(replica);
         }
         TestCluster.waitUntil(
-                "the account returns", () -> cluster.runCommand("desk", "move-account", "A", "--gateway", 0).exitCode() == 0);
+                "the account returns",
+                () -> cluster.runCommand("desk", "move-account", "A", "--gateway", 0)
+                                .exitCode()
+                        == 0);
         OrderEvent last = client.placeOrder(createBuy(++lastOrderId)).get();
         assertThat(listener.sequences).isSorted().endsWith(repetition.sequence(), last.sequence());
     }
@@ -163,6 +169,8 @@ class AccountMoveTest {
     }
 
     private String runDesk(Object... arguments) {
-        return cluster.runCommand(Stream.concat(Stream.of("desk"), Stream.of(arguments)).toArray()).assertSuccess();
+        return cluster.runCommand(
+                        Stream.concat(Stream.of("desk"), Stream.of(arguments)).toArray())
+                .assertSuccess();
     }
 }

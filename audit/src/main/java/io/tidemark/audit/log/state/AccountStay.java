@@ -1,20 +1,19 @@
 package io.tidemark.audit.log.state;
 
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.AuditedPromise;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.audit.promise.Violation;
-
+import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import io.tidemark.reference.exchange.PositionStore;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The time of an account at one gateway, as far as that gateway's log shows it. */
 public final class AccountStay {
     public static final int UNKNOWN_MOVE_COUNT = -2;
 
-public final int moveCount;
+    public final int moveCount;
     public final AccountEventChecker events;
 
     private final int account;
@@ -73,22 +72,26 @@ public final int moveCount;
         for (int index = 1; index < stays.size(); index++) {
             AccountStay previous = stays.get(index - 1);
             AccountStay stay = stays.get(index);
-if (previous.moveCount == UNKNOWN_MOVE_COUNT) {
-continue;
-}
+            if (previous.moveCount == UNKNOWN_MOVE_COUNT) {
+                continue;
+            }
             boolean isHandover = stay.arrivalLots != null
                     && !stay.isFromLostGateway
                     && previous.hasDeparted()
                     && stay.moveCount == previous.moveCount + 1;
-            highestOrderId = isHandover ? Math.max(previous.hasSeenSettlement ? 0 : highestOrderId, previous.highestOrderId) : 0;
+            highestOrderId =
+                    isHandover ? Math.max(previous.hasSeenSettlement ? 0 : highestOrderId, previous.highestOrderId) : 0;
             String subject = "account " + accountName + " after its move " + stay.moveCount;
             long firstSequence = stay.events.getFirstSequence();
             long nextSequence = previous.events.getNextSequence();
             if (isHandover ? firstSequence != nextSequence : firstSequence < nextSequence) {
                 throw new Violation(
                         AuditedPromise.EVENT_ORDER,
-                        subject + " continues with event " + firstSequence + ", but event " + nextSequence + " is next");
-            } else if (isHandover && !Objects.requireNonNull(stay.arrivalLots).hasEqualLots(Objects.requireNonNull(previous.departureLots), 0)) {
+                        subject + " continues with event " + firstSequence + ", but event " + nextSequence
+                                + " is next");
+            } else if (isHandover
+                    && !Objects.requireNonNull(stay.arrivalLots)
+                            .hasEqualLots(Objects.requireNonNull(previous.departureLots), 0)) {
                 throw new Violation(AuditedPromise.EXACTLY_ONCE, subject + " has other positions than before");
             } else if (stay.lowestOrderId <= highestOrderId) {
                 throw new Violation(

@@ -1,12 +1,12 @@
 package io.tidemark.audit.log.state;
 
-import io.tidemark.reference.ReferenceData;
 import io.tidemark.ledger.Ledger;
 import io.tidemark.ledger.state.WideSum;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.PositionConfirmationDecoder;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -31,36 +31,38 @@ public final class ExpectedCredits {
 
     private final BitSet uncertainAccounts = new BitSet();
     private boolean isFirstEntry;
-private ReferenceData observedData;
+    private ReferenceData observedData;
 
     /** {@code carriedLots} has the positions with which the cluster was created. */
     public ExpectedCredits(Ledger ledger, PositionStore carriedLots) {
         this.ledger = ledger;
-observedData = ledger.getReferenceData();
+        observedData = ledger.getReferenceData();
         listAccounts().forEach(account -> setLots(account, carriedLots));
     }
 
     public void restoreFromLedger() {
         isFirstEntry = true;
-observedData = ledger.getReferenceData();
+        observedData = ledger.getReferenceData();
         copyFromLedger();
     }
 
     /** An account that has changed its gateway starts with {@code reportedLots} as confirmed. Must precede each observed message. */
-@SuppressWarnings("ReferenceEquality") // Each change creates a new instance.
-public void followMoves(PositionStore reportedLots) {
-ReferenceData current = ledger.getReferenceData();
-if (current != observedData) {
-listAccounts().filter(account -> current.getMoveCount(account) != observedData.getMoveCount(account)).forEach(account -> {
-setLots(account, reportedLots);
-epochs.remove(account);
-withheldCredits.remove(account);
-});
-observedData = current;
-}
-}
+    @SuppressWarnings("ReferenceEquality") // Each change creates a new instance.
+    public void followMoves(PositionStore reportedLots) {
+        ReferenceData current = ledger.getReferenceData();
+        if (current != observedData) {
+            listAccounts()
+                    .filter(account -> current.getMoveCount(account) != observedData.getMoveCount(account))
+                    .forEach(account -> {
+                        setLots(account, reportedLots);
+                        epochs.remove(account);
+                        withheldCredits.remove(account);
+                    });
+            observedData = current;
+        }
+    }
 
-public void observeFill(FillReportDecoder fill) {
+    public void observeFill(FillReportDecoder fill) {
         if (tryEnterEpoch(fill.account(), fill.epoch()) && fill.actingVersion() >= 5) {
             withheldCredits.getAndAdd(fill.account(), Math.max(0, -fill.uncollectedFreeze()));
         }
@@ -69,10 +71,10 @@ public void observeFill(FillReportDecoder fill) {
     /** Returns whether {@code message} completes a confirmation whose spent reserve the shard must take from the loan. */
     public boolean observeConfirmation(int gateway, PositionConfirmationDecoder message) {
         int account = message.account();
-if (ledger.getReferenceData().getAccountGateway(account) != gateway) {
-return message.complete() == Flag.TRUE && message.epoch() >= ledger.getFirstUnreclaimedEpoch(gateway);
-}
-if (message.replacesAll() == Flag.TRUE) {
+        if (ledger.getReferenceData().getAccountGateway(account) != gateway) {
+            return message.complete() == Flag.TRUE && message.epoch() >= ledger.getFirstUnreclaimedEpoch(gateway);
+        }
+        if (message.replacesAll() == Flag.TRUE) {
             receivedLots.clearLots(account);
         }
         if (message.contract() >= 0) {

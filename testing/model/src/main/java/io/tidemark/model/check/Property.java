@@ -33,15 +33,15 @@ public enum Property {
     /** A committed event does not wait for an engine that had no part in it. */
     EVENT_NEEDS_ONLY_ITS_ENGINE,
     /** The gateway of an account has exactly the account's fills, whichever gateways took their orders. */
-POSITION_MOVES_WHOLE,
+    POSITION_MOVES_WHOLE,
 
-/** In a quiescent state, the shard grants hedge credit for the account's true position. */
-CONFIRMED_POSITION_IS_CURRENT,
+    /** In a quiescent state, the shard grants hedge credit for the account's true position. */
+    CONFIRMED_POSITION_IS_CURRENT,
 
-/** No two orders of an account with the same id trade. */
-ORDER_ID_TRADES_ONCE,
+    /** No two orders of an account with the same id trade. */
+    ORDER_ID_TRADES_ONCE,
 
-/** No leader lacks or replaces a committed entry of its group's log. */
+    /** No leader lacks or replaces a committed entry of its group's log. */
     COMMITTED_ENTRY_SURVIVES,
     /** Three running replicas can elect a leader, and so can two that have excluded the third. */
     GROUP_RESUMES

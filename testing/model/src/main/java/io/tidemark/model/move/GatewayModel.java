@@ -2,12 +2,11 @@ package io.tidemark.model.move;
 
 import io.tidemark.model.search.Cell;
 import io.tidemark.model.search.Channel;
-import java.util.List;
 import io.tidemark.model.search.Model;
+import io.tidemark.model.search.Variable;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import io.tidemark.model.search.Variable;
-
 
 /** One gateway's part of the account. It has at most one live order, of one lot. */
 final class GatewayModel {
@@ -55,7 +54,10 @@ final class GatewayModel {
         model.addReceiver(name, fromEngine, this::onMessage);
         model.addAction(
                 name + " accepts the lowest order id that it allows",
-                () -> remainingOrderCount.get() > 0 && isReleased.get() == 0 && isEpochConfirmed.get() == 1 && hasOrder.get() == 0,
+                () -> remainingOrderCount.get() > 0
+                        && isReleased.get() == 0
+                        && isEpochConfirmed.get() == 1
+                        && hasOrder.get() == 0,
                 () -> {
                     remainingOrderCount.add(-1);
                     hasOrder.set(1);
@@ -103,7 +105,8 @@ final class GatewayModel {
             toShard.send(new Message(Message.Type.READY, releasingMove.get(), 0, 0));
         } else {
             emitEvent(Message.create(Message.Type.DEPARTURE));
-            toShard.send(new Message(Message.Type.RELEASED, releasingMove.get(), lastSequence.get(), lastOrderId.get()));
+            toShard.send(
+                    new Message(Message.Type.RELEASED, releasingMove.get(), lastSequence.get(), lastOrderId.get()));
         }
         releasingMove.set(0);
     }

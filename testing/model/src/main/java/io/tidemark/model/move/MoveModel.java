@@ -1,18 +1,17 @@
 package io.tidemark.model.move;
 
+import io.tidemark.model.check.Check;
+import io.tidemark.model.check.Property;
 import io.tidemark.model.search.Cell;
 import io.tidemark.model.search.Channel;
-import io.tidemark.model.check.Check;
-import java.util.List;
 import io.tidemark.model.search.Model;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.function.Predicate;
-import io.tidemark.model.check.Property;
-import java.util.Set;
-import java.util.stream.Stream;
 import io.tidemark.model.search.Variable;
-
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One account that moves from gateway 0 to gateway 1 and back, while it trades on one engine. Shard 0 decides, and another shard has the
@@ -66,7 +65,8 @@ public final class MoveModel {
         hasRule = rule -> rule != removedRule;
         Variable remainingOrderCount = model.createVariable(orderCount);
         gateways = List.of(
-                new GatewayModel(model, 0, hasRule, remainingOrderCount), new GatewayModel(model, 1, hasRule, remainingOrderCount));
+                new GatewayModel(model, 0, hasRule, remainingOrderCount),
+                new GatewayModel(model, 1, hasRule, remainingOrderCount));
         addAuthority();
         addEngine();
         model.addReceiver("the shard", authorityToShard, this::onShardMessage);
@@ -74,15 +74,20 @@ public final class MoveModel {
         for (GatewayModel gateway : gateways) {
             model.addReceiver("the shard", gateway.toShard, this::onShardMessage);
             model.addAction(
-                    "the client reads gateway " + gateways.indexOf(gateway), () -> canReadEvent(gateway), () -> readEvent(gateway));
+                    "the client reads gateway " + gateways.indexOf(gateway),
+                    () -> canReadEvent(gateway),
+                    () -> readEvent(gateway));
         }
-        model.addAssertion(Property.POSITION_MOVES_WHOLE, () -> gateways.stream().allMatch(this::hasWholePosition));
+        model.addAssertion(
+                Property.POSITION_MOVES_WHOLE, () -> gateways.stream().allMatch(this::hasWholePosition));
         model.addAssertion(
                 Property.ORDER_ID_TRADES_ONCE,
                 () -> Set.copyOf(tradedIds.get()).size() == tradedIds.get().size());
         model.addAssertion(
                 Property.CONFIRMED_POSITION_IS_CURRENT,
-                () -> !model.areChannelsEmpty() || isLost.get() == 1 || confirmedPosition.get() == tradedIds.get().size());
+                () -> !model.areChannelsEmpty()
+                        || isLost.get() == 1
+                        || confirmedPosition.get() == tradedIds.get().size());
         model.addAssertion(Property.EVENTS_IN_ORDER, () -> hasSequenceError.get() == 0);
         model.addAssertion(
                 Property.PROGRESS, () -> !model.areChannelsEmpty() || step.get() == Step.IDLE || canSkipSource());
@@ -104,25 +109,31 @@ public final class MoveModel {
     }
 
     private void addAuthority() {
-        model.addAction("the operator moves the account", () -> step.get() == Step.IDLE && moveNumber.get() < MOVE_COUNT, () -> {
-            moveNumber.add(1);
-            step.set(Step.PREPARATION);
-            if (hasRule.test(MoveRule.RELEASE_AT_TARGET)) {
-                requestRelease(getTarget());
-            } else {
-                blockSource();
-            }
-        });
+        model.addAction(
+                "the operator moves the account",
+                () -> step.get() == Step.IDLE && moveNumber.get() < MOVE_COUNT,
+                () -> {
+                    moveNumber.add(1);
+                    step.set(Step.PREPARATION);
+                    if (hasRule.test(MoveRule.RELEASE_AT_TARGET)) {
+                        requestRelease(getTarget());
+                    } else {
+                        blockSource();
+                    }
+                });
         model.addAction("shard 0 does without the lost source", this::canSkipSource, this::sendProbe);
         model.addReceiver("shard 0", shardToAuthority, this::onAuthorityMessage);
         model.addAction(
                 "gateway 0 learns of its fence",
                 () -> isFenced.get() == 1 && gateways.get(0).epoch.get() == 0,
                 () -> gateways.get(0).startEpoch());
-        model.addAction("shard 0 grants gateway 0 a lease", () -> isLost.get() == 1 && gateways.get(0).epoch.get() == 1, () -> {
-            isLost.set(0);
-            gateways.get(0).fromAuthority.send(Message.create(Message.Type.LEASE));
-        });
+        model.addAction(
+                "shard 0 grants gateway 0 a lease",
+                () -> isLost.get() == 1 && gateways.get(0).epoch.get() == 1,
+                () -> {
+                    isLost.set(0);
+                    gateways.get(0).fromAuthority.send(Message.create(Message.Type.LEASE));
+                });
     }
 
     private boolean canSkipSource() {
@@ -210,7 +221,9 @@ public final class MoveModel {
 
     private void addEngine() {
         model.addReceiver(
-                "the engine", authorityToEngine, probe -> engineToShard.send(new Message(Message.Type.PROBE, 0, 0, lastOrderId.get())));
+                "the engine",
+                authorityToEngine,
+                probe -> engineToShard.send(new Message(Message.Type.PROBE, 0, 0, lastOrderId.get())));
         for (GatewayModel gateway : gateways) {
             int index = gateways.indexOf(gateway);
             model.addReceiver("the engine", gateway.toEngine, message -> {
@@ -220,7 +233,8 @@ public final class MoveModel {
                     gateway.fromEngine.send(Message.create(Message.Type.REMOVED));
                 } else {
                     lastOrderId.set(message.orderId());
-                    restingOrders.set(Stream.concat(restingOrders.get().stream(), Stream.of(message)).toList());
+                    restingOrders.set(Stream.concat(restingOrders.get().stream(), Stream.of(message))
+                            .toList());
                 }
             });
             model.addAction(
@@ -239,10 +253,13 @@ public final class MoveModel {
     private void endOrder(int gateway, Message.Type report) {
         for (Message order : restingOrders.get()) {
             if (order.gateway() == gateway) {
-                restingOrders.set(restingOrders.get().stream().filter(other -> !other.equals(order)).toList());
+                restingOrders.set(restingOrders.get().stream()
+                        .filter(other -> !other.equals(order))
+                        .toList());
                 gateways.get(gateway).fromEngine.send(Message.create(report));
                 if (report == Message.Type.FILLED) {
-                    tradedIds.set(Stream.concat(tradedIds.get().stream(), Stream.of(order.orderId())).toList());
+                    tradedIds.set(Stream.concat(tradedIds.get().stream(), Stream.of(order.orderId()))
+                            .toList());
                     engineToShard.send(Message.create(report));
                 }
             }
@@ -255,7 +272,9 @@ public final class MoveModel {
         long fillCount = gateway.fromEngine.getMessages().stream()
                 .filter(message -> message.type() == Message.Type.FILLED)
                 .count();
-        return gateway.isReleased.get() == 1 || isStale || gateway.position.get() + fillCount == tradedIds.get().size();
+        return gateway.isReleased.get() == 1
+                || isStale
+                || gateway.position.get() + fillCount == tradedIds.get().size();
     }
 
     private boolean canReadEvent(GatewayModel gateway) {

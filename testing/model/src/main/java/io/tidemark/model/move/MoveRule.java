@@ -2,7 +2,6 @@ package io.tidemark.model.move;
 
 import io.tidemark.model.check.Property;
 
-
 /** The rules of a move, each with a property that fails without it. */
 enum MoveRule {
     /** The source hands over only once the account's orders have ended. */

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.fault;
 
-import java.util.stream.IntStream;
 import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.DeskOrderIds;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Sends the desk's corrections and moves of accounts. It has its own random sources, so the other draws stay the same. */
@@ -33,33 +33,33 @@ final class CorrectionWorkload {
 
     private final Map<Long, Integer> bustDaysByTradeId = new HashMap<>();
     private final SplittableRandom moveRandom;
-private boolean isEnabled;
-private boolean movesAccounts;
+    private boolean isEnabled;
+    private boolean movesAccounts;
     private int lastKey;
-private int lastMoveKey;
+    private int lastMoveKey;
 
     CorrectionWorkload(RandomCluster cluster) {
         this.cluster = cluster;
         exchange = cluster.exchange;
         random = new SplittableRandom(exchange.getConfig().seed()).split();
         isEnabled = random.nextInt(3) == 0;
-moveRandom = new SplittableRandom(~exchange.getConfig().seed());
-movesAccounts = moveRandom.nextBoolean();
+        moveRandom = new SplittableRandom(~exchange.getConfig().seed());
+        movesAccounts = moveRandom.nextBoolean();
     }
 
     void scheduleCommands(long durationNs) {
         for (int remaining = isEnabled ? random.nextInt(8) : 0; remaining > 0; remaining--) {
             cluster.getScheduler().schedule(random.nextLong(durationNs), this::sendRandomCommand);
         }
-for (int remaining = movesAccounts ? moveRandom.nextInt(12) : 0; remaining > 0; remaining--) {
-cluster.getScheduler().schedule(moveRandom.nextLong(durationNs), this::sendRandomMove);
-}
+        for (int remaining = movesAccounts ? moveRandom.nextInt(12) : 0; remaining > 0; remaining--) {
+            cluster.getScheduler().schedule(moveRandom.nextLong(durationNs), this::sendRandomMove);
+        }
     }
 
     /** Drops the scheduled commands, so that the final checks see a constant state. */
     void stopCommands() {
         isEnabled = false;
-movesAccounts = false;
+        movesAccounts = false;
     }
 
     private void sendRandomCommand() {
@@ -70,18 +70,18 @@ movesAccounts = false;
     }
 
     private void sendRandomMove() {
-if (movesAccounts) {
-ReferenceData data = exchange.getReferenceData();
-int account = moveRandom.nextInt(data.getAccountCount());
-int target = moveRandom.nextInt(data.getGatewayCount());
-Command command = moveRandom.nextInt(3) == 0
-? new Command.MoveAllAccounts(data.getAccountGateway(account), target)
-: new Command.MoveAccount(data.getAccountName(account), target);
-calls.add(cluster.sendRequest(new SimulatedRequest.OperatorCommand("move-" + ++lastMoveKey, command)));
-}
-}
+        if (movesAccounts) {
+            ReferenceData data = exchange.getReferenceData();
+            int account = moveRandom.nextInt(data.getAccountCount());
+            int target = moveRandom.nextInt(data.getGatewayCount());
+            Command command = moveRandom.nextInt(3) == 0
+                    ? new Command.MoveAllAccounts(data.getAccountGateway(account), target)
+                    : new Command.MoveAccount(data.getAccountName(account), target);
+            calls.add(cluster.sendRequest(new SimulatedRequest.OperatorCommand("move-" + ++lastMoveKey, command)));
+        }
+    }
 
-/** Checks that the clients got the fills of exactly the completed commands, once and on both sides. Every event must have arrived. */
+    /** Checks that the clients got the fills of exactly the completed commands, once and on both sides. Every event must have arrived. */
     void verifyFills() {
         Map<Reason, Long> expectedLots = new EnumMap<>(Reason.class);
         for (Call call : calls) {
@@ -97,8 +97,12 @@ calls.add(cluster.sendRequest(new SimulatedRequest.OperatorCommand("move-" + ++l
             }
         }
         ReferenceData data = exchange.getReferenceData();
-cluster.addCount("accounts moved from a lost gateway", IntStream.range(0, data.getAccountCount()).filter(account -> data.getFirstSequence(account) > 1).count());
-for (Side side : List.of(Side.BUY, Side.SELL)) {
+        cluster.addCount(
+                "accounts moved from a lost gateway",
+                IntStream.range(0, data.getAccountCount())
+                        .filter(account -> data.getFirstSequence(account) > 1)
+                        .count());
+        for (Side side : List.of(Side.BUY, Side.SELL)) {
             Map<Reason, Long> filledLots = streamFills()
                     .filter(fill -> fill.side() == side && DeskOrderIds.isOffBook(fill.reason()))
                     .collect(Collectors.groupingBy(

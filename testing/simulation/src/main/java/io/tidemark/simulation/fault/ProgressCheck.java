@@ -124,7 +124,8 @@ final class ProgressCheck {
     private boolean canComplete(Command command) {
         if (command instanceof Command.SetPositionLimit
                 || command instanceof Command.PositionCommand
-                || command instanceof Command.SetGroup || command instanceof Command.MoveCommand) {
+                || command instanceof Command.SetGroup
+                || command instanceof Command.MoveCommand) {
             return layout.listGroups(Role.GATEWAY)
                     .allMatch(gateway -> !topology.isConnected(authorityGroup, gateway)
                             || topology.countLinks(gateway, Role.ENGINE, SimulatedTopology.Link.CONNECTED)

@@ -15,8 +15,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The Java client of release 0.4.0, from its frozen classes, against a cluster of this build. */
 class PreviousClientTest {
     /** A node replaces these for that client, which {@link ClientProgramV040} checks. */
-    private static final Set<String> CORRECTION_REASONS =
-            Set.of("LIQUIDATION", "TRADE_BUSTED", "TRADE_ENTERED", "POSITION_TRANSFERRED", "ACCOUNT_REGROUPED", "ACCOUNT_MOVED");
+    private static final Set<String> CORRECTION_REASONS = Set.of(
+            "LIQUIDATION",
+            "TRADE_BUSTED",
+            "TRADE_ENTERED",
+            "POSITION_TRANSFERRED",
+            "ACCOUNT_REGROUPED",
+            "ACCOUNT_MOVED");
 
     @Test
     void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Throwable {

@@ -47,7 +47,7 @@ public final class EngineImporter {
         getField(engine, "directCancels", DirectCancels.class).writeSnapshot(output);
         getField(engine, "reservations", LotReservations.class).writeSnapshot(output);
         getField(engine, "earlyCancels", EarlyCancels.class).writeSnapshot(output);
-output.writeInt(/* lastOrderIds */ 0);
+        output.writeInt(/* lastOrderIds */ 0);
         // LimitCancels: the first slot, no pass and no cap.
         output.writeInt(1);
         output.writeInt(0);

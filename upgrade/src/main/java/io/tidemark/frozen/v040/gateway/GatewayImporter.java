@@ -2,7 +2,6 @@ package io.tidemark.frozen.v040.gateway;
 
 import static io.tidemark.upgrade.reflect.PrivateFields.getField;
 
-import java.util.BitSet;
 import io.tidemark.frozen.v040.escrow.Holder;
 import io.tidemark.frozen.v040.escrow.HolderSection;
 import io.tidemark.frozen.v040.gateway.fix.FixAcceptor;
@@ -13,6 +12,7 @@ import io.tidemark.frozen.v040.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 
 /** Converts the state of a gateway of release 0.4.0. It is in the frozen package, so that it can use that package's classes. */
 public final class GatewayImporter {
@@ -34,7 +34,7 @@ public final class GatewayImporter {
         ReserveSections.writeCreditCheck(gateway, output);
         PricesSection.writeContracts(getField(gateway, "contracts", Contracts.class), output);
         Snapshots.writeBits(output, /* releasedAccounts */ new BitSet());
-getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
+        getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
         ReserveSections.writeOrders(gateway, output);
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
         getField(gateway, "positions", Positions.class).writeSnapshot(output);
@@ -54,8 +54,8 @@ getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
         OrderSections.writeRelayedCancels(gateway, output);
         OrderSections.writeOversizedOrders(output);
         output.writeInt(/* restartableAccountCount */ 0);
-output.writeInt(/* releaseRequests */ 0);
-Snapshots.writeBits(output, /* unclearedAccounts */ new BitSet());
-output.writeInt(/* arrivingLots */ 0);
+        output.writeInt(/* releaseRequests */ 0);
+        Snapshots.writeBits(output, /* unclearedAccounts */ new BitSet());
+        output.writeInt(/* arrivingLots */ 0);
     }
 }

@@ -41,8 +41,8 @@ final class AuthoritySection {
         output.writeInt(/* bustedTradeIds */ 0);
         output.writeLong(/* probeCount */ 0);
         output.writeInt(/* regroupings */ 0);
-output.writeLong(/* moveCount */ 0);
-output.writeInt(/* moves */ 0);
-output.writeInt(/* rangesByGateway */ 0);
+        output.writeLong(/* moveCount */ 0);
+        output.writeInt(/* moves */ 0);
+        output.writeInt(/* rangesByGateway */ 0);
     }
 }
