@@ -172,10 +172,13 @@ public final class SpreadExits {
         }
     }
 
+    /** If the account moves before the other leg has followed, the rise counts against the member's later steps. */
     void endExit(AccountState account) {
         Exit exit = exitsByAccount.remove(account.index);
         if (exit != null) {
-            permits.setStepLoss(account.member.index, exit.lossCents);
+            permits.setStepLoss(
+                    account.member.index,
+                    MarginMath.capCents(exit.lossCents + Math.max(0, computeRise(account, exit))));
             setExiting(account, false);
         }
     }

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 public final class FaultSimulation {
 
     private static final int SHARED_PROCESS_PERIOD = 3;
+    private static final int HEDGE_MOVE_PERIOD = 4;
     private static final int OVERLOAD_PERIOD = 25;
 
     private final long seed;
@@ -36,9 +37,11 @@ public final class FaultSimulation {
         }
         shortRun.runFaults();
         new LongFaultRun(new SplittableRandom(~seed), trace, counts).runFaults();
-        counts.put(
-                "checks near the limit of the funds",
-                new HedgeRun(new SplittableRandom(seed).split(), trace).runFaults());
+        var hedgeRun = new HedgeRun(new SplittableRandom(seed).split(), trace);
+        if (seed % HEDGE_MOVE_PERIOD == 0) {
+            hedgeRun.enableMoves();
+        }
+        counts.put("checks near the limit of the funds", hedgeRun.runFaults());
         if (seed % OVERLOAD_PERIOD == 0) {
             counts.put("orders rejected in an overload", runOverload());
         }

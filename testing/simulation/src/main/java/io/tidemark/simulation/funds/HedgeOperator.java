@@ -42,6 +42,10 @@ final class HedgeOperator {
                 reason -> {});
     }
 
+    void moveAccount(int account, int gateway) {
+        calls.sendRequest(createCommand(new Command.MoveAccount("A" + account, gateway)), reason -> {});
+    }
+
     void changeMarginRate() {
         int product = random.nextInt(MarginModel.PRODUCT_COUNT);
         int percent = random.nextInt(5, 16);

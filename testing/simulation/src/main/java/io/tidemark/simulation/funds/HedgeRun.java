@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A hedged member trades at the limit of its funds through delays, fences, expiries and price moves, against a {@link FundsModel}. */
 public final class HedgeRun {
@@ -33,6 +34,7 @@ public final class HedgeRun {
     private final MessageObserver observer;
     private final long[] commitTimesNs;
     private boolean isStarted;
+    private @Nullable SplittableRandom moveRandom;
 
     public HedgeRun(SplittableRandom random, Consumer<String> trace) {
         this.random = random;
@@ -56,6 +58,11 @@ public final class HedgeRun {
             calls.pollResponses();
             model.verifyFunds(isStarted ? sumSpendableFunds(group) : 0);
         });
+    }
+
+    /** Adds moves of the member's accounts. They have their own random source, so the other draws stay the same. */
+    public void enableMoves() {
+        moveRandom = new SplittableRandom(exchange.getConfig().seed());
     }
 
     /**
@@ -100,6 +107,11 @@ public final class HedgeRun {
             double maxGapExponent = random.nextDouble(6, 8.8);
             for (int remaining = random.nextInt(5, 80); remaining > 0; remaining--) {
                 workload.sendMemberRequest();
+                if (moveRandom != null && moveRandom.nextInt(25) == 0) {
+                    operator.moveAccount(
+                            moveRandom.nextInt(model.accounts.size()),
+                            moveRandom.nextInt(HedgeExchange.MEMBER_GATEWAY_COUNT));
+                }
                 // From within one commit to longer than a timeout.
                 scheduler.runFor((long) StrictMath.pow(10, random.nextDouble(5, maxGapExponent)));
             }

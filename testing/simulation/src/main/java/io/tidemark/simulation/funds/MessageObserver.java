@@ -111,6 +111,7 @@ final class MessageObserver implements MessageListener {
         }
         var order = new ModelOrder(
                 place.contract(),
+                gateway,
                 place.epoch(),
                 place.side() == Side.BUY,
                 toVersion(place.quantity(), place.price(), place.effect()));
@@ -128,7 +129,7 @@ final class MessageObserver implements MessageListener {
         fencedEpochsByEngineAndGateway.merge(List.of(engineGroup, barrier.gateway()), barrier.epoch(), Math::max);
         int engine = layout.getIndexInRole(engineGroup);
         for (ModelAccount account : model.accounts) {
-            account.orders.removeIf(order -> account.gateway == barrier.gateway()
+            account.orders.removeIf(order -> order.gateway == barrier.gateway()
                     && order.epoch <= barrier.epoch()
                     && model.margin.contracts.get(order.contract).engine() == engine);
         }

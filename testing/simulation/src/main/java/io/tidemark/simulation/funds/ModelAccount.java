@@ -13,6 +13,7 @@ final class ModelAccount {
 
     static final class ModelOrder {
         final int contract;
+        final int gateway;
         final int epoch;
         final boolean isBuy;
         final Queue<OrderVersion> unconfirmedVersions = new ArrayDeque<>();
@@ -22,8 +23,9 @@ final class ModelAccount {
         /** Whether the gateway had to know today's marks, rates and expiries when it accepted the order. */
         boolean isCurrent;
 
-        ModelOrder(int contract, int epoch, boolean isBuy, OrderVersion version) {
+        ModelOrder(int contract, int gateway, int epoch, boolean isBuy, OrderVersion version) {
             this.contract = contract;
+            this.gateway = gateway;
             this.epoch = epoch;
             this.isBuy = isBuy;
             this.version = version;
