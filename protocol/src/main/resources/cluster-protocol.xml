@@ -392,6 +392,12 @@
     <data name="user" id="2" type="Bytes" description="A User in its binary form"/>
   </sbe:message>
 
+  <sbe:message name="AccountLimitUpdate" id="810" sinceVersion="5" description="Replaces all limits of some accounts. Only shard 0 and their gateway apply it">
+    <field name="gateway" id="1" type="int32"/>
+    <field name="accountCount" id="2" type="int32"/>
+    <data name="limits" id="3" type="Bytes" description="For each account, its index and its LimitLevels"/>
+  </sbe:message>
+
   <sbe:message name="UserRemoval" id="641" sinceVersion="5">
     <field name="userId" id="1" type="int32"/>
   </sbe:message>
@@ -801,7 +807,7 @@
   <!-- To shard 0. A gateway's goes through the member's shard, which then has the account's last confirmation. -->
   <sbe:message name="AccountReleased" id="893" sinceVersion="5">
     <field name="moveNumber" id="1" type="int64"/>
-    <field name="eventPosition" id="2" type="int64" description="Behind the gateway's AccountDeparture"/>
+    <field name="eventPosition" id="2" type="int64" description="Behind the gateway's MoveNotice"/>
     <field name="lastSequence" id="3" type="int64"/>
     <field name="lastOrderId" id="4" type="int64" description="An engine sets only this"/>
     <field name="previousDayOrderId" id="5" type="int64"/>

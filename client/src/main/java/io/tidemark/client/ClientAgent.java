@@ -13,11 +13,14 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.base.InvalidInputException;
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import io.tidemark.protocol.user.UserNames;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.UserNameDecoder;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.math.BigDecimal;
@@ -55,6 +58,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final PendingRequests<Reason> commands = new PendingRequests<>();
     private final PendingRequests<byte[]> adminCalls = new PendingRequests<>();
     private final LiveOrders liveOrders = new LiveOrders();
+    private final UserNames userNames = new UserNames();
     private final CountDownLatch sessionsOpened = new CountDownLatch(1);
     private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
     private final Thread thread = new Thread(this::runEventLoop, "tidemark-client");
@@ -277,7 +281,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
-        OrderEvent event = OrderEvent.decode(message, directory.getDirectory());
+        OrderEvent event = OrderEvent.decode(message, directory.getDirectory(), userNames);
         moves.sequencer.addEvent(
                 gateway,
                 findAccount(message.account()),
@@ -299,12 +303,19 @@ final class ClientAgent implements CoreListener, AdminCaller {
     }
 
     @Override
-    public void onAccountArrival(int gateway, AccountArrivalDecoder arrival) {
-        moves.onArrival(gateway, arrival);
+    public void onMoveNotice(int gateway, MoveNoticeDecoder notice) {
+        if (notice.isDeparture() != Flag.TRUE) {
+            moves.onArrival(gateway, notice);
+        }
     }
 
     private Directory.Account findAccount(int account) {
         return Objects.requireNonNull(directory.getDirectory().findAccount(account));
+    }
+
+    @Override
+    public void onUserName(UserNameDecoder message) {
+        userNames.addName(message);
     }
 
     @Override

@@ -2,7 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.client.core.Directory;
 import io.tidemark.protocol.admin.GatewayQuery.AccountPosition;
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,7 +74,7 @@ final class EventSequencer {
     }
 
     /** Returns the account at its new gateway once the last message of the arrival has been added, and null before. */
-    Directory.@Nullable Account addArrival(int gateway, AccountArrivalDecoder message, Directory directory) {
+    Directory.@Nullable Account addArrival(int gateway, MoveNoticeDecoder message, Directory directory) {
         Directory.Account known = Objects.requireNonNull(directory.findAccount(message.account()));
         List<AccountPosition> lots = partialArrivals.computeIfAbsent(gateway, key -> new ArrayList<>());
         if (message.contract() >= 0) {

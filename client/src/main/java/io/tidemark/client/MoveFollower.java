@@ -2,7 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.client.core.ClientCore;
 import io.tidemark.client.core.Directory;
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +48,7 @@ final class MoveFollower implements EventSequencer.Output {
         router = new AccountRouter(directory, requestTimeout);
     }
 
-    void onArrival(int gateway, AccountArrivalDecoder message) {
+    void onArrival(int gateway, MoveNoticeDecoder message) {
         Optional.ofNullable(sequencer.addArrival(gateway, message, directory.getDirectory()))
                 .ifPresent(arrivedAccounts::add);
     }

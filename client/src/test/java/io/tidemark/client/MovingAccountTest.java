@@ -7,10 +7,10 @@ import io.tidemark.client.core.ClientConfig;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.net.Endpoint;
-import io.tidemark.protocol.wire.AccountArrivalEncoder;
-import io.tidemark.protocol.wire.AccountDepartureEncoder;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.DirectoryEncoder;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MoveNoticeEncoder;
 import io.tidemark.protocol.wire.OpenSessionDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.RequestBatchDecoder;
@@ -72,7 +72,9 @@ class MovingAccountTest {
         assertThat(received.take()).isEqualTo("A1 1");
 
         source.sendMessageBatch(
-                2, encodeEvent(0, 1, 0), Messages.encode(new AccountDepartureEncoder(), departure -> {}));
+                2,
+                encodeEvent(0, 1, 0),
+                Messages.encode(new MoveNoticeEncoder(), notice -> notice.isDeparture(Flag.TRUE)));
 
         assertThat(List.of(received.take(), received.take())).containsExactly("A0 1", "A0 2");
         assertThat(client.getDirectory().findAccount("A0").gateway()).isEqualTo(1);
@@ -155,7 +157,7 @@ class MovingAccountTest {
 
     private static byte[] encodeArrival(long lastSequence, long sourcePosition) {
         return Messages.encode(
-                new AccountArrivalEncoder(),
+                new MoveNoticeEncoder(),
                 arrival -> arrival.lastSequence(lastSequence)
                         .sourcePosition(sourcePosition)
                         .longLots(7)

@@ -19,11 +19,11 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.ContractStatus;
 import io.tidemark.protocol.base.DeskOrderIds;
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
-import io.tidemark.protocol.wire.AccountDepartureDecoder;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.CloseDayDecoder;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
 import io.tidemark.protocol.wire.Reason;
@@ -48,6 +48,7 @@ import org.jspecify.annotations.Nullable;
 final class GatewayChecker extends GroupChecker {
     private final Gateway gateway;
     private final FillSequence fills;
+    private final AccountLimitChecker accountLimits;
     /** By account: the latest stay at this gateway, and the earlier ones. */
     private final Int2ObjectHashMap<AccountStay> stays = new Int2ObjectHashMap<>();
 
@@ -104,6 +105,7 @@ final class GatewayChecker extends GroupChecker {
                 });
         credit = new GatewayCredit(cluster, group, gateway);
         closeFunding = new CloseFunding(gateway);
+        accountLimits = new AccountLimitChecker(gateway, () -> positions.store);
     }
 
     @Override
@@ -145,14 +147,12 @@ final class GatewayChecker extends GroupChecker {
     }
 
     private void observeMoveNotice(DirectBuffer buffer, int offset) {
-        if (Messages.getTemplateId(buffer, offset) == AccountDepartureDecoder.TEMPLATE_ID) {
-            int account = Messages.wrapDecoder(new AccountDepartureDecoder(), buffer, offset)
-                    .account();
+        MoveNoticeDecoder arrival = Messages.wrapDecoder(new MoveNoticeDecoder(), buffer, offset);
+        int account = arrival.account();
+        if (arrival.isDeparture() == Flag.TRUE) {
             getStay(account).recordDeparture(positions.store);
             return;
         }
-        AccountArrivalDecoder arrival = Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, offset);
-        int account = arrival.account();
         AccountStay stay = stays.get(account);
         if (stay == null || stay.moveCount != arrival.moveCount()) {
             stay = startStay(account, arrival.moveCount(), arrival.lastSequence() + 1);
@@ -180,12 +180,14 @@ final class GatewayChecker extends GroupChecker {
                     + (fillDecoder.actingVersion() >= 5 ? Math.max(0, fillDecoder.uncollectedFreeze()) : 0);
         }
         credit.balances.observeReceived(buffer, offset);
+        accountLimits.observeReceived(buffer, offset);
         currentOrder = credit.lots.observeMessage(group, buffer, offset);
     }
 
     @Override
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
         credit.balances.observeSent(buffer, offset);
+        accountLimits.observeSent(buffer, offset);
         if (observedReferenceData != gateway.getReferenceData()) {
             observedReferenceData = gateway.getReferenceData();
             credit.observeMarginRates();
@@ -245,6 +247,7 @@ final class GatewayChecker extends GroupChecker {
             getEventStream(live.account()).restoreOrder(acceptance, live.filledQuantity());
         }
         restoreCredit();
+        accountLimits.restoreModel();
     }
 
     @Override

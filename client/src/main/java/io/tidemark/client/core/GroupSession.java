@@ -4,18 +4,19 @@ import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.EventBatchDecoder;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.OpenSessionEncoder;
 import io.tidemark.protocol.wire.OrderWindowDecoder;
 import io.tidemark.protocol.wire.RequestResultDecoder;
 import io.tidemark.protocol.wire.ResumeGapDecoder;
 import io.tidemark.protocol.wire.SessionOpenedDecoder;
 import io.tidemark.protocol.wire.TransferResultDecoder;
+import io.tidemark.protocol.wire.UserNameDecoder;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.Selector;
@@ -148,6 +149,13 @@ final class GroupSession implements LeaderTracker.Listener {
     }
 
     @Override
+    public void onLeaderPosition(long leaderEventPosition) {
+        if (isGateway && isOpen() && leaderEventPosition == eventPosition) {
+            listener.onCaughtUp(group);
+        }
+    }
+
+    @Override
     public void onDirectory(Directory directory, boolean isFromLeader) throws IOException {
         listener.onDirectory(directory);
         while (isFromLeader && !heldFrames.isEmpty()) {
@@ -185,6 +193,8 @@ final class GroupSession implements LeaderTracker.Listener {
             case RequestResultDecoder.TEMPLATE_ID ->
                 onRequestResult(Messages.wrapDecoder(requestResult, buffer, offset));
             case OrderWindowDecoder.TEMPLATE_ID -> onOrderWindow(Messages.wrapDecoder(orderWindow, buffer, offset));
+            case UserNameDecoder.TEMPLATE_ID ->
+                listener.onUserName(Messages.wrapDecoder(new UserNameDecoder(), buffer, offset));
             case SessionOpenedDecoder.TEMPLATE_ID ->
                 onSessionOpened(Messages.wrapDecoder(new SessionOpenedDecoder(), buffer, offset));
             case TransferResultDecoder.TEMPLATE_ID ->
@@ -241,9 +251,8 @@ final class GroupSession implements LeaderTracker.Listener {
                 long requestId =
                         Messages.wrapDecoder(event, buffer, eventOffset).requestId();
                 listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
-            } else if (templateId == AccountArrivalDecoder.TEMPLATE_ID) {
-                listener.onAccountArrival(
-                        group, Messages.wrapDecoder(new AccountArrivalDecoder(), buffer, eventOffset));
+            } else if (templateId == MoveNoticeDecoder.TEMPLATE_ID) {
+                listener.onMoveNotice(group, Messages.wrapDecoder(new MoveNoticeDecoder(), buffer, eventOffset));
             }
         }
         if (nextPosition > eventPosition) {

@@ -4,10 +4,10 @@ import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.GatewayCounters;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.wire.AccountArrivalEncoder;
-import io.tidemark.protocol.wire.AccountDepartureEncoder;
 import io.tidemark.protocol.wire.AccountEventEncoder;
+import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.MessageHeaderEncoder;
+import io.tidemark.protocol.wire.MoveNoticeEncoder;
 import io.tidemark.reference.exchange.PositionStore;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -34,8 +34,9 @@ public final class MoveNotices {
         emitNotice(
                 account,
                 Messages.encode(
-                        new AccountDepartureEncoder(),
+                        new MoveNoticeEncoder(),
                         departure -> departure
+                                .isDeparture(Flag.TRUE)
                                 .lastSequence(account.lastSequence)
                                 .account(account.index)
                                 .contract(NO_CONTRACT)));
@@ -47,7 +48,7 @@ public final class MoveNotices {
                 .forEach(entry -> emitNotice(
                         account,
                         Messages.encode(
-                                new AccountArrivalEncoder(),
+                                new MoveNoticeEncoder(),
                                 arrival -> arrival.lastSequence(account.lastSequence)
                                         .sourcePosition(sourcePosition)
                                         .longLots(entryCount == 0 ? 0 : lots.getEntryLongLots(account.index, entry))

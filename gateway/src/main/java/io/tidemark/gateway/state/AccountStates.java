@@ -123,6 +123,11 @@ public final class AccountStates {
         return account;
     }
 
+    /** Copies the account's limits from the settings. */
+    public void applyLimits(AccountState account) {
+        account.limits = settings.getAccountLimits().getLevels(account.index).computeEffectiveLimits();
+    }
+
     public void writeSnapshot(DataOutput output) throws IOException {
         var releasedAccounts = new BitSet();
         accounts.forEach(account -> releasedAccounts.set(account.index, account.isReleased));
@@ -170,6 +175,7 @@ public final class AccountStates {
         for (AccountState account : accounts) {
             account.lastSequence = input.readLong();
             account.lastOrderId = input.readLong();
+            applyLimits(account);
         }
         for (GatewayMember member : members.values()) {
             member.frozen = input.readLong();
@@ -197,6 +203,7 @@ public final class AccountStates {
         setGroup(account, referenceData.getAccountGroup(index));
         account.isAbsent = referenceData.getAccountGateway(index) != gateway;
         accountsByIndex[index] = account;
+        applyLimits(account);
         insertAccount(accounts, account);
         insertAccount(member.accounts, account);
         return account;

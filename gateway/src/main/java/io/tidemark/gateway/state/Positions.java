@@ -106,6 +106,7 @@ public final class Positions {
     /** Replaces the held lots of an account without orders by those that it has in {@code source}. */
     public void replaceLots(AccountState account, PositionStore source) {
         heldLots.copyAccount(source, account.index, account.index);
+        account.valuedVersion = 0;
         initializeAccount(account);
     }
 
@@ -140,6 +141,7 @@ public final class Positions {
         for (Order order : orders.listOrders()) {
             AccountState account = accounts.getAccount(order.account);
             addOrder(order, account);
+            account.frozen += order.frozen;
             addClosingLots(order, account, order.isOpening ? 0 : order.heldLots);
             orderedLots.addLots(account, order.orderedRow, /* isOpening= */ true, order.isBuy, order.openingLots);
         }
@@ -149,6 +151,7 @@ public final class Positions {
         heldLots.addLots(account.index, contract, isLong, lots);
         account.longLots += isLong ? lots : 0;
         account.shortLots += isLong ? 0 : lots;
+        account.changedLots += Math.abs(lots);
     }
 
     private void checkReservation(AccountState account, int row, int contract, boolean isLong) {

@@ -1,7 +1,6 @@
 package io.tidemark.server.events;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.net.FrameSink;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountEventEncoder;
@@ -12,23 +11,18 @@ import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
- * Sends events to a client of release 0.4.0 or earlier, which fails on the reasons of the desk's corrections. It gets their fills without
- * a reason, and their cancels and rejects as {@code cancel_requested}. Of a move it gets no notice, and the same cancels.
+ * Sends events to a client of release 0.4.0 or earlier, which fails on a later reason. It gets the fills of the desk's corrections without
+ * a reason, and cancels and rejects with the nearest reason that it knows. It gets no notice of a move.
  */
 public final class EarlierClientSink implements FrameSink {
-    private static final int FIRST_VERSION_WITH_CORRECTIONS = 5;
+    public static final int MAX_SCHEMA_VERSION = 4;
 
     private final FrameSink sink;
     private final ExpandableArrayBuffer copy = new ExpandableArrayBuffer();
     private final AccountEventDecoder decoder = new AccountEventDecoder();
 
-    private EarlierClientSink(FrameSink sink) {
+    public EarlierClientSink(FrameSink sink) {
         this.sink = sink;
-    }
-
-    /** Returns {@code sink} itself for a current client. */
-    public static FrameSink adaptSink(FrameSink sink, int schemaVersion) {
-        return schemaVersion < FIRST_VERSION_WITH_CORRECTIONS ? new EarlierClientSink(sink) : sink;
     }
 
     @Override
@@ -55,10 +49,29 @@ public final class EarlierClientSink implements FrameSink {
 
     private void replaceReason(int offset) {
         Reason reason = Messages.wrapDecoder(decoder, copy, offset).reason();
-        if (DeskOrderIds.isKind(reason) || reason == Reason.ACCOUNT_REGROUPED || reason == Reason.ACCOUNT_MOVED) {
+        Reason earlierReason = toEarlierReason(reason);
+        if (earlierReason != reason) {
             new AccountEventEncoder()
                     .wrap(copy, offset + Messages.HEADER_LENGTH)
-                    .reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : Reason.CANCEL_REQUESTED);
+                    .reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : earlierReason);
         }
+    }
+
+    private static Reason toEarlierReason(Reason reason) {
+        return switch (reason) {
+            case LIQUIDATION,
+                    TRADE_BUSTED,
+                    TRADE_ENTERED,
+                    POSITION_TRANSFERRED,
+                    ACCOUNT_REGROUPED,
+                    ACCOUNT_MOVED,
+                    SELF_MATCH -> Reason.CANCEL_REQUESTED;
+            case ACCOUNT_CREDIT_LIMIT -> Reason.INSUFFICIENT_FUNDS;
+            case ACCOUNT_POSITION_LIMIT, PRODUCT_NOT_ALLOWED, CLOSE_ONLY -> Reason.MEMBER_POSITION_LIMIT;
+            case ACCOUNT_ORDER_SIZE, MAX_ORDER_VALUE -> Reason.MAX_ORDER_SIZE;
+            case PRICE_BAND -> Reason.PRICE_LIMIT;
+            case RATE_LIMIT -> Reason.OVERLOADED;
+            default -> reason;
+        };
     }
 }

@@ -41,12 +41,16 @@ class RouteAuthorizationTest {
             all | GET /openapi.yaml, GET /user, GET /exchange, GET /spreads
             all | GET /members/{member}/accounts, GET /members/{member}/orders, GET /members/{member}/positions
             all | GET /members/{member}/fills/{day}, GET /members/{member}/account-profits/{day}
-            all | GET /members/{member}/settled-positions/{day}
+            all | GET /members/{member}/settled-positions/{day}, GET /members/{member}/order-history
             operator read_only member trader risk viewer | GET /members/{member}, GET /members/{member}/statements/{day}
             operator read_only member trader risk viewer | GET /members/{member}/transfers/{day}
             operator member trader limited_trader risk | POST /members/{member}/cancel-all
             operator read_only risk | GET /members/{member}/users, GET /kill-switches, GET /changes, GET /changes/{key}
             operator risk | POST /members/{member}/users, PUT /members/{member}/users/{user}, DELETE /members/{member}/users/{user}
+            operator read_only risk | GET /members/{member}/account-limits
+            operator risk | POST /members/{member}/account-limits
+            operator read_only | GET /account-limits
+            operator | POST /account-limits
             operator risk | PUT /members/{member}/users/{user}/token, PUT /members/{member}/token
             operator risk | PUT /kill-switches/{scope}/{id}, GET /ledger-time
             operator read_only | GET /members, GET /users, GET /statements/{day}, GET /limits, GET /leads

@@ -3,7 +3,7 @@ package io.tidemark.audit.log.state;
 import io.tidemark.audit.promise.AccountEventChecker;
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
-import io.tidemark.protocol.wire.AccountArrivalDecoder;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.reference.exchange.PositionStore;
 import java.util.List;
 import java.util.Objects;
@@ -35,7 +35,7 @@ public final class AccountStay {
         this.events = events;
     }
 
-    public void addArrivalLots(AccountArrivalDecoder arrival) {
+    public void addArrivalLots(MoveNoticeDecoder arrival) {
         isFromLostGateway = arrival.sourcePosition() < 0;
         arrivalLots = Objects.requireNonNullElseGet(arrivalLots, PositionStore::new);
         if (arrival.contract() >= 0) {
