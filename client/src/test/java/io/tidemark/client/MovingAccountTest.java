@@ -40,7 +40,11 @@ class MovingAccountTest {
     @AutoClose
     private final ScriptedNode target = new ScriptedNode(this::writeDirectory);
 
-    /** What the listener has received, such as {@code "A0 3"}. */
+    /** Every replica but the two leaders. */
+@AutoClose
+private final ScriptedNode follower = new ScriptedNode(this::writeDirectory);
+
+/** What the listener has received, such as {@code "A0 3"}. */
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
 
     @AutoClose
@@ -167,7 +171,7 @@ class MovingAccountTest {
     private void writeDirectory(DirectoryEncoder directory) {
         var addresses = directory.gatewayCount(2).engineCount(1).shardCount(1).nodesCount(12);
         for (int node = 0; node < 12; node++) {
-            Endpoint endpoint = (node < 3 ? source : target).getEndpoint();
+            Endpoint endpoint = Map.of(0, source, 3, target).getOrDefault(node, follower).getEndpoint();
             addresses.next().port(endpoint.port()).host(endpoint.host());
         }
         directory.contractsCount(1).next().tickSize(Prices.ONE).name("ESZ");
