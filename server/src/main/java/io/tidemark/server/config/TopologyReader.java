@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Parses and validates one topology file. Relative paths in it start at the file's directory. */
@@ -48,6 +49,7 @@ final class TopologyReader {
                 "node_credentials_file",
                 "tls",
                 "tls_directory",
+                "standby",
                 "tuning",
                 "nodes");
         GroupLayout layout = readLayout();
@@ -66,7 +68,16 @@ final class TopologyReader {
                 readPath(root, "node_credentials_file", ClusterFiles.NODE_CREDENTIALS_FILE),
                 usesTls ? readPath(root, "tls_directory", ClusterFiles.TLS_DIRECTORY) : null,
                 readTuning(),
+                readStandby(),
                 file);
+    }
+
+    private @Nullable Endpoint readStandby() {
+        if (!root.hasKey("standby")) {
+            return null;
+        }
+        String address = root.getString("standby");
+        return root.locateErrors(() -> Endpoint.parse(address));
     }
 
     private long readClusterId() {

@@ -2,6 +2,7 @@ package io.tidemark.model;
 
 import io.tidemark.model.accept.AcceptModel;
 import io.tidemark.model.check.Check;
+import io.tidemark.model.checkpoint.CheckpointModel;
 import io.tidemark.model.escrow.EscrowConfiguration;
 import io.tidemark.model.move.MoveModel;
 import io.tidemark.model.protocol.ProtocolConfiguration;
@@ -57,7 +58,8 @@ public final class ModelCheck implements Callable<Integer> {
                         EscrowConfiguration.createChecks(),
                         RecoveryModel.createChecks(),
                         AcceptModel.createChecks(),
-                        MoveModel.createChecks())
+                        CheckpointModel.createChecks(),
+MoveModel.createChecks())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -60,11 +60,12 @@ class ModuleDependencyTest {
             upgrade     | protocol replication frozen
             frozen      | frozen
             client      | protocol
+            recovery    | protocol reference margin escrow replication gateway engine ledger upgrade client server
             trail       | protocol reference client
             server      | protocol reference margin marks escrow replication fix gateway engine ledger upgrade client trail
             workload    | protocol reference margin client
             audit       | protocol reference margin marks escrow replication gateway engine ledger upgrade client server workload
-            simulation  | protocol reference margin marks escrow replication gateway engine ledger client server workload audit
+            simulation  | protocol reference margin marks escrow replication gateway engine ledger client server recovery workload audit
             """)
     void moduleDependsOnlyOnTheModulesBelowIt(String module, String allowedModules) {
         noClasses()

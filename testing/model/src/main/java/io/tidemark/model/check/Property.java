@@ -41,6 +41,11 @@ public enum Property {
     /** No two orders of an account with the same id trade. */
     ORDER_ID_TRADES_ONCE,
 
+
+    /** A cluster that restarts from a checkpoint delivers exactly the credit that was sent. */
+    CHECKPOINT_CONSERVES_CREDIT,
+    /** A checkpoint has everything that was committed when the copy of the logs started. */
+    CHECKPOINT_IS_RECENT,
     /** No leader lacks or replaces a committed entry of its group's log. */
     COMMITTED_ENTRY_SURVIVES,
     /** Three running replicas can elect a leader, and so can two that have excluded the third. */
