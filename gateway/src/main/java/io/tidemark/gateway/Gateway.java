@@ -97,7 +97,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         dispatcher = new RequestDispatcher(core, path, cancels, prefetcher, listener);
         fixDispatcher =
                 new FixDispatcher(path.fixAcceptor, dispatcher, cancels.massCancels, cancels.cancelOnDisconnect);
-        sessionCommands = new SessionCommands(core, path, cancels, fixDispatcher);
+        
         claimPoller = new ClaimPoller(core.holder, core.accounts, path.parkedRequests, closes.claims);
         var deskDispatcher = new DeskOrderDispatcher(
                 core.settings, core.accounts, core.contracts, core.engines, path.parkedRequests);
@@ -112,7 +112,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 path.fixAcceptor,
                 new MoveNotices(core.counters, listener),
                 core.writer);
-        var operatorChanges = new OperatorChanges(core, closes, path, cancels, moves);
+        sessionCommands = new SessionCommands(core, path, cancels, fixDispatcher, moves);
+var operatorChanges = new OperatorChanges(core, closes, path, cancels, moves);
         controlMessages =
                 new ControlMessages(core, closes, path, cancels, claimPoller, deskDispatcher, operatorChanges);
         var missPredictor =

@@ -2,6 +2,7 @@ package io.tidemark.gateway;
 
 import static io.tidemark.protocol.Messages.wrapDecoder;
 
+import io.tidemark.gateway.move.MovingAccounts;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AdmissionVerdictDecoder;
@@ -20,9 +21,11 @@ final class SessionCommands {
     private final PathComponents path;
     private final CancelComponents cancels;
     private final FixDispatcher fixDispatcher;
+private final MovingAccounts moves;
     private final AdmissionVerdictDecoder verdict = new AdmissionVerdictDecoder();
 
-    SessionCommands(CoreComponents core, PathComponents path, CancelComponents cancels, FixDispatcher fixDispatcher) {
+    SessionCommands(CoreComponents core, PathComponents path, CancelComponents cancels, FixDispatcher fixDispatcher, MovingAccounts moves) {
+this.moves = moves;
         this.core = core;
         this.path = path;
         this.cancels = cancels;
@@ -42,6 +45,7 @@ final class SessionCommands {
                         wrapDecoder(new BeginRecoveryDecoder(), buffer, offset).skippedNumberCount();
                 core.counters.eventCount += skippedCount;
                 core.accounts.getAccounts().forEach(account -> account.lastSequence += skippedCount);
+moves.onRecovery(skippedCount);
             }
             case AdmissionVerdictDecoder.TEMPLATE_ID -> path.shedder.onVerdict(wrapDecoder(verdict, buffer, offset));
             case FixInputDecoder.TEMPLATE_ID -> {

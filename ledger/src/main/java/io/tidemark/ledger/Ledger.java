@@ -255,6 +255,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 transfers.suspendWithdrawals();
                 if (shard.index == LedgerRequest.AUTHORITY_SHARD) {
                     leases.fenceActiveGateways();
+authority.onRecovery();
                 }
             }
             case LoggedCommandPartDecoder.TEMPLATE_ID ->

@@ -1,5 +1,7 @@
 package io.tidemark.gateway.move;
 
+import java.util.Objects;
+import java.util.TreeMap;
 import io.tidemark.fix.FixAcceptor;
 import io.tidemark.gateway.cancel.MassCancels;
 import io.tidemark.gateway.close.ReserveChanges;
@@ -56,7 +58,10 @@ public final class MovingAccounts {
 
     private final List<ArrivingLots> arrivingLots = new ArrayList<>();
 
-    /** The accounts that this entry has blocked. */
+    /** By absent account, the sequence numbers that recoveries have skipped since its release. Its handover may be in transit. */
+private final Map<Integer, Long> skippedCounts = new TreeMap<>();
+
+/** The accounts that this entry has blocked. */
     private final List<AccountState> blockedAccounts = new ArrayList<>();
 
     public MovingAccounts(
@@ -85,7 +90,12 @@ public final class MovingAccounts {
     public void onReleaseRequest(ReleaseAccountDecoder message) {
         requests.add(new ReleaseRequest(message.moveNumber(), message.account()));
         blockAccount(message.account());
-    }
+skippedCounts.remove(message.account());
+}
+
+public void onRecovery(long skippedCount) {
+accounts.getAccounts().stream().filter(account -> account.isAbsent).forEach(account -> skippedCounts.merge(account.index, skippedCount, Long::sum));
+}
 
     public void onMovedPosition(MovedPositionDecoder message) {
         arrivingLots.add(
@@ -129,6 +139,10 @@ public final class MovingAccounts {
             output.writeInt(request.account());
         });
         Snapshots.writeBits(output, unclearedAccounts);
+Snapshots.writeEach(output, skippedCounts.entrySet(), entry -> {
+output.writeInt(entry.getKey());
+output.writeLong(entry.getValue());
+});
         Snapshots.writeEach(output, arrivingLots, lots -> {
             output.writeInt(lots.account());
             output.writeInt(lots.contract());
@@ -139,6 +153,7 @@ public final class MovingAccounts {
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> requests.add(new ReleaseRequest(input.readLong(), input.readInt())));
         Snapshots.readBits(input, unclearedAccounts);
+Snapshots.readEach(input, () -> skippedCounts.put(input.readInt(), input.readLong()));
         Snapshots.readEach(
                 input,
                 () -> arrivingLots.add(
@@ -200,7 +215,7 @@ public final class MovingAccounts {
             Invariant.check(
                     !unclearedAccounts.get(index), "an account arrives after its earlier stay has ended", index);
             account.isReleased = false;
-            account.lastSequence = handover.lastSequence();
+            account.lastSequence = handover.lastSequence() + Objects.requireNonNullElse(skippedCounts.remove(index), 0L);
             account.lastOrderId = handover.lastOrderId();
             account.previousDayOrderId = handover.previousDayOrderId();
             fixAcceptor.skipRequestIds(handover.lastFixId());

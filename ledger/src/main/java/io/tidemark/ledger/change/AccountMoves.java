@@ -1,5 +1,8 @@
 package io.tidemark.ledger.change;
 
+import io.tidemark.reference.limits.AccountLimitStore;
+import io.tidemark.reference.limits.LimitLevels;
+import org.agrona.concurrent.UnsafeBuffer;
 import io.tidemark.ledger.lease.GrantedLeases;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.protocol.Role;
@@ -128,7 +131,12 @@ final class AccountMoves {
         }
     }
 
-    void onProbeStatus(RegroupingStatusDecoder status) {
+    /** A handover may precede the numbers that the recovery skips, so its account continues as if the source were lost. */
+void onRecovery() {
+movesByNumber.values().forEach(move -> move.isRecovered = true);
+}
+
+void onProbeStatus(RegroupingStatusDecoder status) {
         for (Move move : movesByNumber.values()) {
             move.awaitedProbeCount -= move.probeNumber == status.probeNumber() ? 1 : 0;
         }
@@ -149,6 +157,7 @@ final class AccountMoves {
                 sendProbe(move);
             } else if (move.step == Move.Step.FILLS && move.awaitedProbeCount == 0) {
                 move.step = Move.Step.ROLLOUT;
+sendLimits(move);
                 starter.accept(move.keys.get(0), createUpdates(move));
             }
         }
@@ -257,7 +266,11 @@ final class AccountMoves {
     }
 
     private List<ReferenceUpdate.SetAccountGateway> createUpdates(Move move) {
-        int range = rangesByGateway.getOrDefault(move.source, 0)
+        if (move.isRecovered) {
+move.handovers.forEach((account, handover) -> move.engineOrderIds.merge(account, handover.previousDayOrderId() < handover.lastOrderId() ? handover.lastOrderId() : 0, Math::max));
+move.handovers.clear();
+}
+int range = rangesByGateway.getOrDefault(move.source, 0)
                 + (move.handovers.size() < move.accounts.cardinality() ? 1 : 0);
         rangesByGateway.merge(move.target, range, Math::max);
         return move.accounts.stream()
@@ -269,7 +282,14 @@ final class AccountMoves {
                 .toList();
     }
 
-    private void requestRelease(Move move, int gateway) {
+    /** Only an account's own gateway has its limits. Later changes go to the target, and follow these. */
+private void sendLimits(Move move) {
+Map<Integer, LimitLevels> levels = new TreeMap<>();
+move.accounts.stream().forEach(account -> levels.put(account, shard.settings.getAccountLimits().getLevels(account)));
+AccountLimitStore.encodeUpdates(move.target, levels).forEach(message -> shard.outbox.send(move.target, new UnsafeBuffer(message), 0, message.length));
+}
+
+private void requestRelease(Move move, int gateway) {
         move.awaitedAccounts.or(move.accounts);
         sendRelease(move, move.accounts, gateway);
     }

@@ -214,7 +214,11 @@ public final class ChangeAuthority {
         }
     }
 
-    public void onRegroupingStatus(RegroupingStatusDecoder status) {
+    public void onRecovery() {
+moves.onRecovery();
+}
+
+public void onRegroupingStatus(RegroupingStatusDecoder status) {
         regroupings.onStatus(status);
         moves.onProbeStatus(status);
     }

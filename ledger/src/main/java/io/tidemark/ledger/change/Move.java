@@ -46,6 +46,7 @@ final class Move {
     long preparationDeadlineNs;
     long probeNumber;
     int awaitedProbeCount;
+boolean isRecovered;
 
     Move(long number, int source, int target) {
         this.number = number;
@@ -71,6 +72,7 @@ final class Move {
         output.writeUTF(step.name());
         Snapshots.writeLongs(output, preparationDeadlineNs, probeNumber);
         output.writeInt(awaitedProbeCount);
+output.writeBoolean(isRecovered);
     }
 
     static Move readSnapshot(DataInput input) throws IOException {
@@ -84,6 +86,7 @@ final class Move {
         move.preparationDeadlineNs = input.readLong();
         move.probeNumber = input.readLong();
         move.awaitedProbeCount = input.readInt();
+move.isRecovered = input.readBoolean();
         return move;
     }
 }

@@ -59,6 +59,7 @@ public final class GatewayImporter {
         output.writeInt(/* restartableAccountCount */ 0);
         output.writeInt(/* releaseRequests */ 0);
         Snapshots.writeBits(output, /* unclearedAccounts */ new BitSet());
-        output.writeInt(/* arrivingLots */ 0);
+        output.writeInt(/* skippedCounts */ 0);
+output.writeInt(/* arrivingLots */ 0);
     }
 }
