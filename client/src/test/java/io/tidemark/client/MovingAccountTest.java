@@ -41,10 +41,10 @@ class MovingAccountTest {
     private final ScriptedNode target = new ScriptedNode(this::writeDirectory);
 
     /** Every replica but the two leaders. */
-@AutoClose
-private final ScriptedNode follower = new ScriptedNode(this::writeDirectory);
+    @AutoClose
+    private final ScriptedNode follower = new ScriptedNode(this::writeDirectory);
 
-/** What the listener has received, such as {@code "A0 3"}. */
+    /** What the listener has received, such as {@code "A0 3"}. */
     private final BlockingQueue<String> received = new LinkedBlockingQueue<>();
 
     @AutoClose
@@ -171,7 +171,8 @@ private final ScriptedNode follower = new ScriptedNode(this::writeDirectory);
     private void writeDirectory(DirectoryEncoder directory) {
         var addresses = directory.gatewayCount(2).engineCount(1).shardCount(1).nodesCount(12);
         for (int node = 0; node < 12; node++) {
-            Endpoint endpoint = Map.of(0, source, 3, target).getOrDefault(node, follower).getEndpoint();
+            Endpoint endpoint =
+                    Map.of(0, source, 3, target).getOrDefault(node, follower).getEndpoint();
             addresses.next().port(endpoint.port()).host(endpoint.host());
         }
         directory.contractsCount(1).next().tickSize(Prices.ONE).name("ESZ");

@@ -21,11 +21,16 @@ final class SessionCommands {
     private final PathComponents path;
     private final CancelComponents cancels;
     private final FixDispatcher fixDispatcher;
-private final MovingAccounts moves;
+    private final MovingAccounts moves;
     private final AdmissionVerdictDecoder verdict = new AdmissionVerdictDecoder();
 
-    SessionCommands(CoreComponents core, PathComponents path, CancelComponents cancels, FixDispatcher fixDispatcher, MovingAccounts moves) {
-this.moves = moves;
+    SessionCommands(
+            CoreComponents core,
+            PathComponents path,
+            CancelComponents cancels,
+            FixDispatcher fixDispatcher,
+            MovingAccounts moves) {
+        this.moves = moves;
         this.core = core;
         this.path = path;
         this.cancels = cancels;
@@ -45,7 +50,7 @@ this.moves = moves;
                         wrapDecoder(new BeginRecoveryDecoder(), buffer, offset).skippedNumberCount();
                 core.counters.eventCount += skippedCount;
                 core.accounts.getAccounts().forEach(account -> account.lastSequence += skippedCount);
-moves.onRecovery(skippedCount);
+                moves.onRecovery(skippedCount);
             }
             case AdmissionVerdictDecoder.TEMPLATE_ID -> path.shedder.onVerdict(wrapDecoder(verdict, buffer, offset));
             case FixInputDecoder.TEMPLATE_ID -> {

@@ -1,10 +1,9 @@
 package io.tidemark.gateway.move;
 
-import java.util.Objects;
-import java.util.TreeMap;
 import io.tidemark.fix.FixAcceptor;
 import io.tidemark.gateway.cancel.MassCancels;
 import io.tidemark.gateway.close.ReserveChanges;
+import io.tidemark.gateway.lifecycle.PositionExpiries;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.Positions;
@@ -28,6 +27,8 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -44,6 +45,7 @@ public final class MovingAccounts {
     private final ExchangeSettings settings;
     private final AccountStates accounts;
     private final Positions positions;
+    private final PositionExpiries expiries;
     private final ReserveChanges reserves;
     private final MassCancels massCancels;
     private final FixAcceptor fixAcceptor;
@@ -53,15 +55,15 @@ public final class MovingAccounts {
     /** Those without a response. An account's addition can follow its request. */
     private final List<ReleaseRequest> requests = new ArrayList<>();
 
-    /** The absent accounts that still have orders or positions. */
-    private final BitSet unclearedAccounts = new BitSet();
+    /** The absent accounts that still have orders or positions, with the contracts that had expired when they left. */
+    private final Map<Integer, BitSet> unclearedAccounts = new TreeMap<>();
 
     private final List<ArrivingLots> arrivingLots = new ArrayList<>();
 
     /** By absent account, the sequence numbers that recoveries have skipped since its release. Its handover may be in transit. */
-private final Map<Integer, Long> skippedCounts = new TreeMap<>();
+    private final Map<Integer, Long> skippedCounts = new TreeMap<>();
 
-/** The accounts that this entry has blocked. */
+    /** The accounts that this entry has blocked. */
     private final List<AccountState> blockedAccounts = new ArrayList<>();
 
     public MovingAccounts(
@@ -70,6 +72,7 @@ private final Map<Integer, Long> skippedCounts = new TreeMap<>();
             ExchangeSettings settings,
             AccountStates accounts,
             Positions positions,
+            PositionExpiries expiries,
             ReserveChanges reserves,
             MassCancels massCancels,
             FixAcceptor fixAcceptor,
@@ -80,6 +83,7 @@ private final Map<Integer, Long> skippedCounts = new TreeMap<>();
         this.settings = settings;
         this.accounts = accounts;
         this.positions = positions;
+        this.expiries = expiries;
         this.reserves = reserves;
         this.massCancels = massCancels;
         this.fixAcceptor = fixAcceptor;
@@ -90,12 +94,14 @@ private final Map<Integer, Long> skippedCounts = new TreeMap<>();
     public void onReleaseRequest(ReleaseAccountDecoder message) {
         requests.add(new ReleaseRequest(message.moveNumber(), message.account()));
         blockAccount(message.account());
-skippedCounts.remove(message.account());
-}
+        skippedCounts.remove(message.account());
+    }
 
-public void onRecovery(long skippedCount) {
-accounts.getAccounts().stream().filter(account -> account.isAbsent).forEach(account -> skippedCounts.merge(account.index, skippedCount, Long::sum));
-}
+    public void onRecovery(long skippedCount) {
+        accounts.getAccounts().stream()
+                .filter(account -> account.isAbsent)
+                .forEach(account -> skippedCounts.merge(account.index, skippedCount, Long::sum));
+    }
 
     public void onMovedPosition(MovedPositionDecoder message) {
         arrivingLots.add(
@@ -106,12 +112,16 @@ accounts.getAccounts().stream().filter(account -> account.isAbsent).forEach(acco
     public void onUpdates(List<ReferenceUpdate> updates, ReferenceData previous) {
         requests.forEach(request -> blockAccount(request.account()));
         var arrivals = new LinkedHashMap<Integer, Handover>();
+        var expiredContracts = new BitSet();
+        IntStream.range(0, previous.getContractCount())
+                .filter(previous::isExpired)
+                .forEach(expiredContracts::set);
         for (ReferenceUpdate update : updates) {
             if (update instanceof ReferenceUpdate.SetAccountGateway move && move.gateway() == gateway) {
                 arrivals.put(move.account(), move.handover());
             } else if (update instanceof ReferenceUpdate.SetAccountGateway move
                     && previous.getAccountGateway(move.account()) == gateway) {
-                unclearedAccounts.set(move.account());
+                unclearedAccounts.put(move.account(), expiredContracts);
             }
         }
         if (!arrivals.isEmpty()) {
@@ -125,8 +135,10 @@ accounts.getAccounts().stream().filter(account -> account.isAbsent).forEach(acco
             massCancels.cancelReleasedOrders(blockedAccounts);
             blockedAccounts.clear();
         }
-        for (int index = unclearedAccounts.nextSetBit(0); index >= 0; index = unclearedAccounts.nextSetBit(index + 1)) {
-            tryClearAccount(accounts.getAccount(index));
+        if (!unclearedAccounts.isEmpty()) {
+            unclearedAccounts
+                    .entrySet()
+                    .removeIf(entry -> tryClearAccount(accounts.getAccount(entry.getKey()), entry.getValue()));
         }
         if (!requests.isEmpty()) {
             requests.removeIf(this::tryRespond);
@@ -138,11 +150,14 @@ accounts.getAccounts().stream().filter(account -> account.isAbsent).forEach(acco
             output.writeLong(request.moveNumber());
             output.writeInt(request.account());
         });
-        Snapshots.writeBits(output, unclearedAccounts);
-Snapshots.writeEach(output, skippedCounts.entrySet(), entry -> {
-output.writeInt(entry.getKey());
-output.writeLong(entry.getValue());
-});
+        Snapshots.writeEach(output, unclearedAccounts.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            Snapshots.writeBits(output, entry.getValue());
+        });
+        Snapshots.writeEach(output, skippedCounts.entrySet(), entry -> {
+            output.writeInt(entry.getKey());
+            output.writeLong(entry.getValue());
+        });
         Snapshots.writeEach(output, arrivingLots, lots -> {
             output.writeInt(lots.account());
             output.writeInt(lots.contract());
@@ -152,8 +167,9 @@ output.writeLong(entry.getValue());
 
     public void readSnapshot(DataInput input) throws IOException {
         Snapshots.readEach(input, () -> requests.add(new ReleaseRequest(input.readLong(), input.readInt())));
-        Snapshots.readBits(input, unclearedAccounts);
-Snapshots.readEach(input, () -> skippedCounts.put(input.readInt(), input.readLong()));
+        Snapshots.readEach(
+                input, () -> unclearedAccounts.put(input.readInt(), BitSet.valueOf(Snapshots.readBytes(input))));
+        Snapshots.readEach(input, () -> skippedCounts.put(input.readInt(), input.readLong()));
         Snapshots.readEach(
                 input,
                 () -> arrivingLots.add(
@@ -167,13 +183,14 @@ Snapshots.readEach(input, () -> skippedCounts.put(input.readInt(), input.readLon
         }
     }
 
-    private void tryClearAccount(AccountState account) {
+    private boolean tryClearAccount(AccountState account, BitSet expiredContracts) {
         if (account.orderCount == 0) {
+            expiries.removeDepartedPositions(account, expiredContracts);
             reserves.releaseReserve(account);
             reserves.forgetAccount(account);
             positions.replaceLots(account, new PositionStore());
-            unclearedAccounts.clear(account.index);
         }
+        return account.orderCount == 0;
     }
 
     private boolean tryRespond(ReleaseRequest request) {
@@ -213,9 +230,12 @@ Snapshots.readEach(input, () -> skippedCounts.put(input.readInt(), input.readLon
         arrivals.forEach((index, handover) -> {
             AccountState account = accounts.getAccount(index);
             Invariant.check(
-                    !unclearedAccounts.get(index), "an account arrives after its earlier stay has ended", index);
+                    !unclearedAccounts.containsKey(index),
+                    "an account arrives after its earlier stay has ended",
+                    index);
             account.isReleased = false;
-            account.lastSequence = handover.lastSequence() + Objects.requireNonNullElse(skippedCounts.remove(index), 0L);
+            account.lastSequence =
+                    handover.lastSequence() + Objects.requireNonNullElse(skippedCounts.remove(index), 0L);
             account.lastOrderId = handover.lastOrderId();
             account.previousDayOrderId = handover.previousDayOrderId();
             fixAcceptor.skipRequestIds(handover.lastFixId());

@@ -1,8 +1,5 @@
 package io.tidemark.ledger.change;
 
-import io.tidemark.reference.limits.AccountLimitStore;
-import io.tidemark.reference.limits.LimitLevels;
-import org.agrona.concurrent.UnsafeBuffer;
 import io.tidemark.ledger.lease.GrantedLeases;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.protocol.Role;
@@ -15,6 +12,8 @@ import io.tidemark.protocol.wire.RegroupingStatusDecoder;
 import io.tidemark.protocol.wire.ReleaseAccountEncoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;
+import io.tidemark.reference.limits.AccountLimitStore;
+import io.tidemark.reference.limits.LimitLevels;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.reference.model.Handover;
 import io.tidemark.replication.entry.StateMachine;
@@ -30,6 +29,7 @@ import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,11 +132,11 @@ final class AccountMoves {
     }
 
     /** A handover may precede the numbers that the recovery skips, so its account continues as if the source were lost. */
-void onRecovery() {
-movesByNumber.values().forEach(move -> move.isRecovered = true);
-}
+    void onRecovery() {
+        movesByNumber.values().forEach(move -> move.isRecovered = true);
+    }
 
-void onProbeStatus(RegroupingStatusDecoder status) {
+    void onProbeStatus(RegroupingStatusDecoder status) {
         for (Move move : movesByNumber.values()) {
             move.awaitedProbeCount -= move.probeNumber == status.probeNumber() ? 1 : 0;
         }
@@ -157,7 +157,7 @@ void onProbeStatus(RegroupingStatusDecoder status) {
                 sendProbe(move);
             } else if (move.step == Move.Step.FILLS && move.awaitedProbeCount == 0) {
                 move.step = Move.Step.ROLLOUT;
-sendLimits(move);
+                sendLimits(move);
                 starter.accept(move.keys.get(0), createUpdates(move));
             }
         }
@@ -267,10 +267,13 @@ sendLimits(move);
 
     private List<ReferenceUpdate.SetAccountGateway> createUpdates(Move move) {
         if (move.isRecovered) {
-move.handovers.forEach((account, handover) -> move.engineOrderIds.merge(account, handover.previousDayOrderId() < handover.lastOrderId() ? handover.lastOrderId() : 0, Math::max));
-move.handovers.clear();
-}
-int range = rangesByGateway.getOrDefault(move.source, 0)
+            move.handovers.forEach((account, handover) -> move.engineOrderIds.merge(
+                    account,
+                    handover.previousDayOrderId() < handover.lastOrderId() ? handover.lastOrderId() : 0,
+                    Math::max));
+            move.handovers.clear();
+        }
+        int range = rangesByGateway.getOrDefault(move.source, 0)
                 + (move.handovers.size() < move.accounts.cardinality() ? 1 : 0);
         rangesByGateway.merge(move.target, range, Math::max);
         return move.accounts.stream()
@@ -283,13 +286,16 @@ int range = rangesByGateway.getOrDefault(move.source, 0)
     }
 
     /** Only an account's own gateway has its limits. Later changes go to the target, and follow these. */
-private void sendLimits(Move move) {
-Map<Integer, LimitLevels> levels = new TreeMap<>();
-move.accounts.stream().forEach(account -> levels.put(account, shard.settings.getAccountLimits().getLevels(account)));
-AccountLimitStore.encodeUpdates(move.target, levels).forEach(message -> shard.outbox.send(move.target, new UnsafeBuffer(message), 0, message.length));
-}
+    private void sendLimits(Move move) {
+        Map<Integer, LimitLevels> levels = new TreeMap<>();
+        move.accounts.stream()
+                .forEach(account ->
+                        levels.put(account, shard.settings.getAccountLimits().getLevels(account)));
+        AccountLimitStore.encodeUpdates(move.target, levels)
+                .forEach(message -> shard.outbox.send(move.target, new UnsafeBuffer(message), 0, message.length));
+    }
 
-private void requestRelease(Move move, int gateway) {
+    private void requestRelease(Move move, int gateway) {
         move.awaitedAccounts.or(move.accounts);
         sendRelease(move, move.accounts, gateway);
     }

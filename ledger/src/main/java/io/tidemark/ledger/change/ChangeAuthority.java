@@ -215,10 +215,10 @@ public final class ChangeAuthority {
     }
 
     public void onRecovery() {
-moves.onRecovery();
-}
+        moves.onRecovery();
+    }
 
-public void onRegroupingStatus(RegroupingStatusDecoder status) {
+    public void onRegroupingStatus(RegroupingStatusDecoder status) {
         regroupings.onStatus(status);
         moves.onProbeStatus(status);
     }

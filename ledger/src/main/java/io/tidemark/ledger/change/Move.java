@@ -46,7 +46,7 @@ final class Move {
     long preparationDeadlineNs;
     long probeNumber;
     int awaitedProbeCount;
-boolean isRecovered;
+    boolean isRecovered;
 
     Move(long number, int source, int target) {
         this.number = number;
@@ -72,7 +72,7 @@ boolean isRecovered;
         output.writeUTF(step.name());
         Snapshots.writeLongs(output, preparationDeadlineNs, probeNumber);
         output.writeInt(awaitedProbeCount);
-output.writeBoolean(isRecovered);
+        output.writeBoolean(isRecovered);
     }
 
     static Move readSnapshot(DataInput input) throws IOException {
@@ -86,7 +86,7 @@ output.writeBoolean(isRecovered);
         move.preparationDeadlineNs = input.readLong();
         move.probeNumber = input.readLong();
         move.awaitedProbeCount = input.readInt();
-move.isRecovered = input.readBoolean();
+        move.isRecovered = input.readBoolean();
         return move;
     }
 }

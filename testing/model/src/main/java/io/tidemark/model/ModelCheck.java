@@ -59,7 +59,7 @@ public final class ModelCheck implements Callable<Integer> {
                         RecoveryModel.createChecks(),
                         AcceptModel.createChecks(),
                         CheckpointModel.createChecks(),
-MoveModel.createChecks())
+                        MoveModel.createChecks())
                 .flatMap(List::stream)
                 .toList();
     }

@@ -48,12 +48,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -242,6 +245,18 @@ public final class SimulatedExchange {
     /** Returns all received events in order of arrival. The list grows as the exchange runs. */
     public List<AuditedEvent> getEvents() {
         return Collections.unmodifiableList(events);
+    }
+
+    /** Like {@link #getEvents}, with each account's events in sequence. A lost gateway sends its last ones after those of the account's next gateway. */
+    public List<AuditedEvent> listEventsInSequence() {
+        Map<Integer, Iterator<AuditedEvent>> sortedByAccount = events.stream()
+                .sorted(Comparator.comparingLong(AuditedEvent::sequence))
+                .collect(Collectors.groupingBy(
+                        AuditedEvent::account, Collectors.collectingAndThen(Collectors.toList(), List::iterator)));
+        return events.stream()
+                .map(event -> Objects.requireNonNull(sortedByAccount.get(event.account()))
+                        .next())
+                .toList();
     }
 
     public Exchange getOpeningBooks() {

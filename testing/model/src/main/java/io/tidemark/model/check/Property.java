@@ -41,7 +41,6 @@ public enum Property {
     /** No two orders of an account with the same id trade. */
     ORDER_ID_TRADES_ONCE,
 
-
     /** A cluster that restarts from a checkpoint delivers exactly the credit that was sent. */
     CHECKPOINT_CONSERVES_CREDIT,
     /** A checkpoint has everything that was committed when the copy of the logs started. */

@@ -58,8 +58,8 @@ public final class GatewayImporter {
         output.writeInt(0);
         output.writeInt(/* restartableAccountCount */ 0);
         output.writeInt(/* releaseRequests */ 0);
-        Snapshots.writeBits(output, /* unclearedAccounts */ new BitSet());
+        output.writeInt(/* unclearedAccounts */ 0);
         output.writeInt(/* skippedCounts */ 0);
-output.writeInt(/* arrivingLots */ 0);
+        output.writeInt(/* arrivingLots */ 0);
     }
 }
