@@ -804,7 +804,7 @@
     <field name="account" id="2" type="int32"/>
   </sbe:message>
 
-  <!-- To shard 0. A gateway's goes through the member's shard, which then has the account's last confirmation. -->
+  <!-- To shard 0. A target's goes through the member's shard, which then has the last confirmation of the account's earlier stay. -->
   <sbe:message name="AccountReleased" id="893" sinceVersion="5">
     <field name="moveNumber" id="1" type="int64"/>
     <field name="eventPosition" id="2" type="int64" description="Behind the gateway's MoveNotice"/>

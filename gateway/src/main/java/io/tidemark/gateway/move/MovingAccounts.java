@@ -9,6 +9,7 @@ import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.Positions;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.AccountReleasedEncoder;
@@ -202,8 +203,10 @@ public final class MovingAccounts {
             reserves.releaseReserve(account);
             notices.emitDeparture(account);
         }
+        // The member's shard must have a target's earlier confirmations before the account returns. A source may be cut
+        // off from that shard.
         writer.send(
-                layout.getShardGroup(account.member.shard),
+                layout.getShardGroup(account.isAbsent ? account.member.shard : LedgerRequest.AUTHORITY_SHARD),
                 writer.begin(new AccountReleasedEncoder())
                         .moveNumber(request.moveNumber())
                         .eventPosition(notices.getEventPosition())

@@ -14,6 +14,7 @@ final class GatewayModel {
     final Channel<Message> fromEngine;
     final Channel<Message> toEngine;
     final Channel<Message> toShard;
+    final Channel<Message> toAuthority;
     final Cell<List<Message>> events;
     final Variable position;
     final Variable epoch;
@@ -38,6 +39,7 @@ final class GatewayModel {
         fromEngine = model.createChannel();
         toEngine = model.createChannel();
         toShard = model.createChannel();
+        toAuthority = model.createChannel();
         events = model.createCell(List.of());
         position = model.createVariable(0);
         epoch = model.createVariable(0);
@@ -105,7 +107,7 @@ final class GatewayModel {
             toShard.send(new Message(Message.Type.READY, releasingMove.get(), 0, 0));
         } else {
             emitEvent(Message.create(Message.Type.DEPARTURE));
-            toShard.send(
+            toAuthority.send(
                     new Message(Message.Type.RELEASED, releasingMove.get(), lastSequence.get(), lastOrderId.get()));
         }
         releasingMove.set(0);

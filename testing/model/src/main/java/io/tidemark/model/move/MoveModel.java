@@ -73,6 +73,7 @@ public final class MoveModel {
         model.addReceiver("the shard", engineToShard, this::onShardMessage);
         for (GatewayModel gateway : gateways) {
             model.addReceiver("the shard", gateway.toShard, this::onShardMessage);
+            model.addReceiver("shard 0", gateway.toAuthority, this::onAuthorityMessage);
             model.addAction(
                     "the client reads gateway " + gateways.indexOf(gateway),
                     () -> canReadEvent(gateway),
