@@ -23,7 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class AccountRouter {
     /** Fails an attempt that its gateway has not applied. */
-    static final Exception MOVED = new IOException("the account is moving");
+    static final class AccountMovedException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        AccountMovedException() {
+            super("the account is moving", null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+        }
+    }
 
     /** The arrival of the account ends the wait earlier, unless it has preceded the session. */
     private static final long RETRY_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -170,18 +176,20 @@ final class AccountRouter {
                 .whenComplete((result, error) -> runLocked(() -> onAttemptEnded(route, request, result, error)));
     }
 
-    @SuppressWarnings("ReferenceEquality") // MOVED is a marker.
     private <T> void onAttemptEnded(Route route, Request<T> request, @Nullable T result, @Nullable Throwable error) {
         if (!route.requests.contains(request)) {
             return;
         }
-        if (error == MOVED && closeError == null) {
+        if (error instanceof AccountMovedException && closeError == null) {
             request.gateway = NOT_SENT;
             route.probe = null;
             route.retryTimeNs = System.nanoTime() + RETRY_DELAY_NS;
             waitingRoutes.add(route);
         } else if (error != null) {
-            failRequest(route, request, error == MOVED ? Objects.requireNonNull(closeError) : error);
+            failRequest(
+                    route,
+                    request,
+                    error instanceof AccountMovedException ? Objects.requireNonNull(closeError) : error);
         } else {
             if (request.isNewOrder && waitingRoutes.contains(route)) {
                 // The account has arrived between two requests, and an earlier one must not follow this order.

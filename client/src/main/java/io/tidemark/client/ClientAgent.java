@@ -326,7 +326,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
         if (reason == Reason.ACCOUNT_MOVED) {
             Stream.of(commands, orderRequests)
                     .forEach(requests -> requests.removeRequest(requestId)
-                            .ifPresent(response -> response.completeExceptionally(AccountRouter.MOVED)));
+                            .ifPresent(response ->
+                                    response.completeExceptionally(new AccountRouter.AccountMovedException())));
             return;
         }
         commands.removeRequest(requestId).ifPresent(response -> response.complete(reason));
