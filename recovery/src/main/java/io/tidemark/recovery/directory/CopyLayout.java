@@ -53,11 +53,12 @@ public record CopyLayout(Path root, GroupLayout layout) {
 
     public List<StoredLog> listLogs(int group) {
         return listLogDirectories(group).stream()
-                .map(directory -> new StoredLog(Directories.openDisk(directory), /* isCommitted= */ true))
+                .map(directory -> StoredLog.createForCopy(Directories.openDisk(directory)))
                 .toList();
     }
 
     public List<Disk> listArchives(int group) {
-        return List.of(Directories.openDisk(getArchiveDirectory(group)));
+        Path directory = getArchiveDirectory(group);
+        return Files.isDirectory(directory) ? List.of(Directories.openDisk(directory)) : List.of();
     }
 }
