@@ -33,6 +33,8 @@ public final class Directory {
     public record Member(int index, String name) {}
 
     /**
+     * An account and its current gateway.
+     *
      * @param moveCount how often the account has changed its gateway
      * @param firstSequence events below it are of a gateway that was lost, and a snapshot has replaced them
      */
