@@ -9,6 +9,8 @@ import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.PeerHelloDecoder;
 import io.tidemark.server.connection.ClientConnection;
 import io.tidemark.server.connection.ClientRegistry;
+import io.tidemark.server.connection.HandshakeQueue;
+import io.tidemark.server.connection.HandshakeQueue.Handshake;
 import io.tidemark.server.connection.PollQueue;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
@@ -16,7 +18,6 @@ import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.SocketHandler;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.ThrottledLog;
-import io.tidemark.server.loop.UnauthenticatedConnections;
 import io.tidemark.server.peer.TcpNetwork;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -46,7 +47,7 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
     private final ClientRegistry registry;
     private final InputBudget inputBudget;
     private final ThrottledLog log;
-    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+    private final HandshakeQueue handshakes;
     private final PollQueue<ClientSocket> pollQueue = new PollQueue<>();
 
     NodeListener(
@@ -61,26 +62,32 @@ final class NodeListener implements TcpListener.ChannelHandler, Poller, AutoClos
         this.network = network;
         this.registry = registry;
         log = new ThrottledLog(NodeListener.class, loop);
+        handshakes = new HandshakeQueue(loop, inputBudget, this::startHandshake);
     }
 
     @Override
     public void onAccepted(SocketChannel channel) throws IOException {
+        handshakes.onAccepted(channel);
+    }
+
+    private Handshake startHandshake(SocketChannel channel) throws IOException {
         var limits = new FramedConnection.Limits(SessionProtocol.MAX_REQUEST_FRAME_LENGTH, SEND_BUFFER_LIMIT);
         var socket = new ClientSocket(
                 FramedConnection.accept(channel, tlsContext, loop.getSelector(), limits),
                 channel.socket().getInetAddress());
-        unauthenticated.addConnection(socket::closeUnauthenticated, socket::isAwaitingAuthentication, loop.nanoTime());
+        return new Handshake(socket::closeUnauthenticated, socket::isAwaitingAuthentication);
     }
 
     /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
     @Override
     public void close() {
+        handshakes.close();
         pollQueue.listConnections().forEach(socket -> socket.reservation.close());
     }
 
     @Override
     public long poll(long nowNs) {
-        return Math.min(unauthenticated.poll(nowNs), pollQueue.poll(nowNs));
+        return Math.min(handshakes.poll(nowNs), pollQueue.poll(nowNs));
     }
 
     private final class ClientSocket implements SocketHandler, FrameHandler, Poller {

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,19 +38,15 @@ public final class LoadCommand implements Callable<Integer> {
     @Mixin
     LoadOptions options = new LoadOptions();
 
+    @Mixin
+    NodeFault nodeFault = new NodeFault();
+
     @Option(
             names = "--exchange",
             paramLabel = "DIR",
             description = "Play this exchange and its tape.csv instead of generating them.")
     @Nullable
     Path exchangeDirectory;
-
-    @Option(
-            names = "--kill-leader",
-            paramLabel = "GROUP",
-            description = "Send SIGKILL to the leader of a group, such as gateway-0, in the middle of the tape.")
-    @Nullable
-    String killedGroup;
 
     @Option(
             names = "--run-beside",
@@ -63,7 +61,7 @@ public final class LoadCommand implements Callable<Integer> {
     Path reportFile;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = exchangeDirectory == null
                 ? WorkloadGenerator.generate(workloadArguments.createBuilder().build())
                 : new Workload(
@@ -71,11 +69,11 @@ public final class LoadCommand implements Callable<Integer> {
                         TapeReader.read(exchangeDirectory.resolve(Workload.TAPE_FILE_NAME)));
         Tape tape = workload.tape();
         Bounds.checkRange("tape row count", tape.getRowCount(), 1, Integer.MAX_VALUE);
-        long killSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1)
+        long middleSecond = Math.round(tape.getTimeUs(tape.getRowCount() - 1)
                 / 2e6
                 / options.schedule.createOptions().speed());
-        try (LoadRun run = LoadRun.startCluster(workload, options)) {
-            ProcessHandle leader = killedGroup == null ? null : run.findLeader(killedGroup);
+        try (LoadRun run = nodeFault.startCluster(workload, options)) {
+            var fault = new FutureTask<>(nodeFault.prepareFault(run, middleSecond));
             List<Process> sideProcesses = new CopyOnWriteArrayList<>();
             LoadResult result = run.playTape(
                     (second, answeredCount) -> {
@@ -83,10 +81,8 @@ public final class LoadCommand implements Callable<Integer> {
                             sideProcesses.add(
                                     startProcess(sideCommand, run.getCluster().path()));
                         }
-                        if (leader != null && second == killSecond) {
-                            leader.destroyForcibly();
-                        }
                     },
+                    fault,
                     unaudited -> spec.commandLine().getErr().println("before the audit: " + unaudited.formatLine()));
             for (Process process : sideProcesses) {
                 process.getOutputStream().close();
@@ -100,6 +96,8 @@ public final class LoadCommand implements Callable<Integer> {
             spec.commandLine()
                     .getErr()
                     .println("stages, mean/p99: " + result.figures().stageTimes());
+            spec.commandLine().getErr().println(result.formatDetails());
+            fault.get().lines().forEach(spec.commandLine().getOut()::println);
             spec.commandLine().getOut().println(result.formatLine());
             return result.listFailures().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
         }
