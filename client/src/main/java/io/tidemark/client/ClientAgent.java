@@ -6,6 +6,7 @@ import io.tidemark.client.core.CoreListener;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
+import io.tidemark.client.core.WarningMerger;
 import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.client.flow.WaitingRequest;
 import io.tidemark.protocol.Codes;
@@ -14,6 +15,7 @@ import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.user.UserNames;
+import io.tidemark.protocol.warning.WarningUpdate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
@@ -80,6 +82,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final ClientCore core;
     private final GatewayMonitor monitor;
     private final ContractWatcher contractWatcher;
+    private final WarningMerger warnings;
     private final MoveFollower moves;
 
     /** By gateway, a position that the resume point lacks, because an event before it waits for another gateway. */
@@ -111,6 +114,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 .toList();
         monitor = new GatewayMonitor(core, listener);
         contractWatcher = new ContractWatcher(directory, listener);
+        warnings = new WarningMerger(listener::onWarning);
         progress = new EventProgress(options.resumePoint());
         moves = new MoveFollower(core, directory, progress, listener, requestTimeout);
     }
@@ -372,6 +376,16 @@ final class ClientAgent implements CoreListener, AdminCaller {
         if (moves.sequencer.tryApplySnapshot(findAccount(snapshot.account()), snapshot.lastSequence())) {
             listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
         }
+    }
+
+    @Override
+    public boolean receivesWarnings() {
+        return true;
+    }
+
+    @Override
+    public void onWarnings(int gateway, WarningUpdate update) {
+        warnings.applyUpdate(gateway, update);
     }
 
     @Override

@@ -61,6 +61,7 @@ final class GatewaySnapshot {
         cancels.oversizedOrders.writeSnapshot(output);
         cancels.limitCancels.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
+        core.warnings.writeSnapshot(output);
         moves.writeSnapshot(output);
     }
 
@@ -99,6 +100,7 @@ final class GatewaySnapshot {
         cancels.oversizedOrders.readSnapshot(input);
         cancels.limitCancels.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
+        core.warnings.readSnapshot(input);
         moves.readSnapshot(input);
     }
 }
