@@ -63,11 +63,7 @@ public final class Checkpoint {
                     groupCount,
                     group -> openLongestLog(
                             group, provenLogs.get(group), maxSnapshotIndexes[group], factory, problems[group]));
-            for (boolean hasApplied = true; hasApplied; ) {
-                hasApplied = GroupTasks.mapGroups(
-                                groupCount, group -> groups.get(group).applyCausedEntries(groups))
-                        .contains(true);
-            }
+            ReplayScheduler.advanceGroups(groups);
             boolean isConsistent = true;
             for (GroupReplay replay : groups) {
                 for (GroupReplay peer : groups) {

@@ -11,6 +11,7 @@ import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.replication.log.file.RecordBatch;
 import io.tidemark.replication.log.store.CommittedLogReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +30,10 @@ final class GroupReplay {
 
     private final CommittedLogReader reader;
     private final ChannelRecords records = new ChannelRecords();
-    /** Whether {@link #records} stands at a record that a peer has not caused yet. */
-    private boolean isBlocked;
+    /** Those whose current record this group has not caused yet. Guarded by this instance, as are its channels. */
+    private final List<GroupReplay> blockedPeers = new ArrayList<>();
 
+    private boolean hasUnappliedEntry;
     private long index;
     private long wallTimeUs;
 
@@ -67,30 +69,27 @@ final class GroupReplay {
         return state.isAwaitingUpgrade() ? state.copyPredecessor() : state.getStateMachine();
     }
 
-    /** Applies entries until one needs more of a peer. Returns whether it has applied any. */
-    boolean applyCausedEntries(List<GroupReplay> peers) throws IOException {
-        for (boolean hasApplied = false; ; hasApplied = true) {
-            if (!isBlocked) {
-                if (!reader.nextEntry()) {
-                    index = reader.getCommitIndex();
-                    return hasApplied;
-                }
-                RecordBatch entry = reader.getEntry();
-                index = entry.getIndex() - 1;
-                records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
-            }
-            while (isBlocked || records.moveToNext()) {
+    /** Applies entries until the log ends, or one needs more of a peer. That peer's {@link #removeUnblockedPeers} then returns this group. */
+    void applyCausedEntries(List<GroupReplay> peers) throws IOException {
+        while (hasUnappliedEntry || readNextEntry()) {
+            while (records.moveToNext()) {
                 // A group logs a message to itself together with its acknowledgement.
                 int peer = records.getPeerGroup();
-                isBlocked = peer != group && !peers.get(peer).hasCaused(group, records);
-                if (isBlocked) {
-                    return hasApplied;
+                if (peer != group && peers.get(peer).tryBlock(this)) {
+                    return;
                 }
             }
+            hasUnappliedEntry = false;
             applyEntry(reader.getEntry());
             wallTimeUs = records.getWallTimeUs();
             retainArchiveSegments();
         }
+    }
+
+    synchronized List<GroupReplay> removeUnblockedPeers() {
+        List<GroupReplay> unblockedPeers = new ArrayList<>();
+        blockedPeers.removeIf(peer -> hasCaused(peer.group, peer.records) && unblockedPeers.add(peer));
+        return unblockedPeers;
     }
 
     /** Returns whether this state has a message or an acknowledgement that {@code peer} has not sent. Only a snapshot can. */
@@ -106,8 +105,23 @@ final class GroupReplay {
         index = entry.getIndex();
     }
 
+    private boolean readNextEntry() throws IOException {
+        hasUnappliedEntry = reader.nextEntry();
+        RecordBatch entry = reader.getEntry();
+        index = hasUnappliedEntry ? entry.getIndex() - 1 : reader.getCommitIndex();
+        if (hasUnappliedEntry) {
+            records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        }
+        return hasUnappliedEntry;
+    }
+
+    /** Returns false if this group has caused the current record of {@code peer}. */
+    private synchronized boolean tryBlock(GroupReplay peer) {
+        return !hasCaused(peer.group, peer.records) && blockedPeers.add(peer);
+    }
+
     /** Compares the content too: a group that has restarted without its last entries sends other messages at their positions. */
-    private synchronized boolean hasCaused(int receiver, ChannelRecords record) {
+    private boolean hasCaused(int receiver, ChannelRecords record) {
         ChannelState channels = state.getChannels();
         if (record.isAcknowledgement()) {
             return record.getPosition() <= channels.getReceivedPosition(receiver);

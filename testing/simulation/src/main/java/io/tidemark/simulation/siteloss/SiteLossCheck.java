@@ -89,7 +89,7 @@ public final class SiteLossCheck {
                 .allMatch(group -> lastIndexes[group] > 0 && last.indexes[group] >= firstIndexes[group]);
         Checkpoint checkpoint;
         try {
-            checkpoint = Checkpoint.find(createFactory(), this::listCopies);
+            checkpoint = Checkpoint.find(createFactory(exchange), this::listCopies);
         } catch (IOException error) {
             Invariant.check(
                     !isInstantRetained, "copies that share an instant have a checkpoint, but " + error.getMessage());
@@ -153,7 +153,8 @@ public final class SiteLossCheck {
         return new GlobalState(indexes, last.eventCount, last.timeNs);
     }
 
-    private StateFactory createFactory() {
+    static StateFactory createFactory(SimulatedExchange exchange) {
+        GroupLayout layout = exchange.getLayout();
         var policy = exchange.getConfig().policy();
         return new StateFactory(
                 exchange.getOpeningBooks(),

@@ -1,0 +1,118 @@
+package io.tidemark.simulation.siteloss;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.Side;
+import io.tidemark.protocol.wire.TimeInForce;
+import io.tidemark.recovery.checkpoint.Checkpoint;
+import io.tidemark.recovery.checkpoint.LostFill;
+import io.tidemark.recovery.checkpoint.LostInterval;
+import io.tidemark.recovery.checkpoint.StoredLog;
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
+import io.tidemark.replication.io.ReplicaIds;
+import io.tidemark.replication.simulated.SimulatedNode;
+import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.SimulatedRequest;
+import io.tidemark.simulation.SimulationConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+/** Account 0 trades through gateway 0, and account 1 through gateway 1. */
+class CheckpointTest {
+    private static final int GATEWAY = 0;
+    private static final int ENGINE = 2;
+    private static final long PRICE = 100 * Prices.ONE;
+
+    private static final Exchange BOOKS = new Exchange(ReferenceData.builder()
+            .addProduct("P", "0.1", "0", 1_000, 1_000)
+            .addContract("C", "P", 0, "10", "1", "100", "50", "150", "0", 1)
+            .addMember("BUYER", "100000")
+            .addMember("SELLER", "100000")
+            .addAccount("B", "BUYER", 0, "")
+            .addAccount("S", "SELLER", 1, "")
+            .build());
+
+    private final SimulatedExchange exchange = startExchange();
+
+    @Test
+    void otherMessageAtTheSamePositionEndsTheCheckpoint() throws IOException {
+        SimulatedExchange diverged = startExchange();
+        long commonIndex = exchange.getAppliedIndex(ENGINE);
+        placeOrder(exchange, 0, Side.BUY, PRICE);
+        placeOrder(diverged, 0, Side.BUY, PRICE - Prices.ONE);
+        List.of(exchange, diverged).forEach(cluster -> cluster.runFor(Duration.ofMillis(5)));
+        assertThat(exchange.getEngine(0).getLiveOrderCount()).isEqualTo(1);
+        long indexWithOrder = exchange.getAppliedIndex(ENGINE);
+        List.of(exchange, diverged).forEach(cluster -> cluster.runFor(Duration.ofSeconds(3)));
+
+        Checkpoint checkpoint = findCheckpoint(group -> listLogs(group == GATEWAY ? diverged : exchange, group));
+
+        assertThat(checkpoint.getIndex(ENGINE)).isBetween(commonIndex, indexWithOrder - 1);
+    }
+
+    @Test
+    void killedGatewayHoldsNoCheckpointBack() throws IOException {
+        placeOrder(exchange, 0, Side.BUY, PRICE);
+        exchange.runFor(Duration.ofMillis(5));
+        exchange.getCluster().getGroupNodes(GATEWAY).forEach(SimulatedNode::crashProcess);
+        exchange.runFor(Duration.ofSeconds(20));
+
+        Checkpoint checkpoint = findCheckpoint(group -> listLogs(exchange, group));
+
+        assertThat(checkpoint.getIndex(ENGINE)).isGreaterThanOrEqualTo(exchange.getAppliedIndex(ENGINE));
+    }
+
+    @Test
+    void tradeThatOnlyAGatewayOrAShardHoldsIsReported() throws IOException {
+        placeOrder(exchange, 0, Side.BUY, PRICE);
+        exchange.runFor(Duration.ofSeconds(1));
+        for (int group = 0; group < exchange.getLayout().getGroupCount(); group++) {
+            exchange.getCluster().getGroupNodes(group).get(0).crashProcess();
+        }
+        exchange.runFor(Duration.ofSeconds(1));
+        placeOrder(exchange, 1, Side.SELL, PRICE);
+        exchange.runFor(Duration.ofSeconds(1));
+        var purchase = new LostFill(1, "B", "C", Side.BUY, Effect.OPEN, 1, PRICE, Reason.NONE);
+        var sale = new LostFill(1, "S", "C", Side.SELL, Effect.OPEN, 1, PRICE, Reason.NONE);
+
+        assertThat(readLostFills(GATEWAY)).containsExactly(purchase);
+        assertThat(readLostFills(ENGINE)).containsExactlyInAnyOrder(purchase, sale);
+        assertThat(readLostFills(exchange.getLayout().getShardGroup(0))).containsExactlyInAnyOrder(purchase, sale);
+    }
+
+    /** Of the other groups, only the replica that was killed before the trade survives. */
+    private List<LostFill> readLostFills(int completeGroup) throws IOException {
+        return LostInterval.read(
+                        findCheckpoint(group -> listLogs(exchange, group).subList(0, group == completeGroup ? 3 : 1)))
+                .fills();
+    }
+
+    private Checkpoint findCheckpoint(IntFunction<List<StoredLog>> logs) throws IOException {
+        return Checkpoint.find(SiteLossCheck.createFactory(exchange), logs);
+    }
+
+    private static List<StoredLog> listLogs(SimulatedExchange cluster, int group) {
+        return cluster.getCluster().getGroupNodes(group).stream()
+                .map(node -> StoredLog.createForReplica(node.openLogView(), ReplicaIds.getReplica(node.getId())))
+                .toList();
+    }
+
+    private static void placeOrder(SimulatedExchange cluster, int account, Side side, long price) {
+        assertThat(cluster.executeRequest(
+                        new SimulatedRequest.NewOrder(account, 1, 0, side, Effect.OPEN, 1, price, TimeInForce.DAY)))
+                .isEqualTo(Reason.NONE);
+    }
+
+    private static SimulatedExchange startExchange() {
+        var started = new SimulatedExchange(BOOKS, SimulationConfig.withSeed(1).withShardCount(1)).start();
+        started.runFor(Duration.ofSeconds(1));
+        return started;
+    }
+}
