@@ -56,6 +56,16 @@ It polls over the replicas' HTTP ports instead of joining as a Raft learner, so 
 
 The design wanted a site that restarts to start halted. Its nodes wait instead: a halt would need a replicated flag, and would not stop a withdrawal.
 
+On one machine with a proxy that adds a round trip of 30 ms, 13 groups and 5,000 orders/s, the lag was 0.3 to 0.5 s. It was 1.1 s when a node was paused, and unchanged when one was killed. After all nodes were killed,
+the checkpoint was 0.28 s old.
+
+**Bug before the release.** A standby could not verify itself until its shard had a snapshot, because the archive's directory did not exist yet.
+
+## Scheduling the replay
+
+The first version advanced all groups in parallel rounds. 900,000 entries of 13 groups took 21,000 rounds: 17.4 and 4.8 s, against 2.6 and 1.7 s on one thread (cold and warm, on a busy machine). A blocked group now
+waits at its peer, which resubmits it: 8.1 and 4.0 s on 31 threads, and 4.4 and 1.9 s on 4. Entries of 2 µs gain nothing from threads; those of the full size are meant to.
+
 ## Checks
 
 | Model | States |
@@ -64,5 +74,5 @@ The design wanted a site that restarts to start halted. Its nodes wait instead: 
 | 3 groups, 2 messages | 342,812 |
 | 2 groups, a lost entry, no snapshot (3 messages; the build runs 2) | 306,335 |
 
-Each of five removed rules gives a counterexample of 4 to 6 steps. In the simulator, every seed copies one replica of each group amid its faults. Its logs are so short that about a quarter of the copies share no instant, which
-the check requires to be the only cause of a refusal.
+Each of five removed rules gives a counterexample of 4 to 6 steps. In the simulator, every seed copies one to three replicas of each group amid its faults. Its logs are so short that about a tenth of the copies share no instant, which
+the check requires to be the only cause of a refusal. The planted bugs `checkpoint-ignores-acknowledgements` and `recover-without-fence` fail at seeds 37 and 3.
