@@ -16,8 +16,11 @@ import io.tidemark.gateway.lifecycle.OrderLifecycle;
 import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.prefetch.Prefetcher;
 import io.tidemark.gateway.prefetch.StateLoader;
+import io.tidemark.gateway.query.AccountUsageReader;
 import io.tidemark.gateway.query.GatewayReader;
+import io.tidemark.gateway.query.OrderPreviews;
 import io.tidemark.gateway.state.GatewayMember;
+import io.tidemark.gateway.warning.GatewayWarnings;
 import io.tidemark.margin.MarginRanges;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
@@ -105,6 +108,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 new MissPredictor(core.accounts, core.contracts, core.positions, core.credit, core.leases, core.holder);
         forwarder =
                 new RequestForwarder(index, core.deduplicator, core.contracts, core.orders, core.holder, missPredictor);
+        var usageReader = new AccountUsageReader(core.settings, core.accounts, core.warnings.uses, core.warnings.board);
         reader = new GatewayReader(
                 core.settings,
                 core.accounts,
@@ -114,12 +118,20 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 core.holder,
                 core.credit,
                 path.parkedRequests,
-                core.counters);
+                core.counters,
+                usageReader,
+                new OrderPreviews(
+                        core.accounts, core.contracts, core.positions, core.margins, path.limits, usageReader));
         snapshot = new GatewaySnapshot(core, closes, path, cancels);
     }
 
     public GatewayReader getView() {
         return reader;
+    }
+
+    /** For reads only. */
+    public GatewayWarnings getWarnings() {
+        return core.warnings;
     }
 
     /** Returns the gateway's slices, for reads only. */
@@ -278,6 +290,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case PriceSetDecoder.TEMPLATE_ID -> {
                 core.contracts.onPriceSet(buffer, offset);
                 closes.reviews.onMarksChanged();
+                core.warnings.requestReview();
             }
 
             case AllocationDecoder.TEMPLATE_ID -> {
@@ -286,6 +299,8 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 closes.changes.onAllocation(wrapDecoder(allocation, buffer, offset));
             }
             case DenialDecoder.TEMPLATE_ID -> {
+                DenialDecoder denial = wrapDecoder(new DenialDecoder(), buffer, offset);
+                core.warnings.deniedUses.addUse(denial.resource(), denial.used());
                 core.holder.onMessage(buffer, offset);
                 claimPoller.pollResolvedClaims();
             }
@@ -309,6 +324,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         core.markProbes.sendProbes();
         path.earlyRemovals.endEntry(core.clock.getNowNs());
         path.expiredPositions.endEntry();
+        core.warnings.endEntry(core.holder.getEpoch());
         path.fixAcceptor.endEntry();
         fixDispatcher.dispatchActions();
         cancels.cancelOnDisconnect.endEntry(core.clock.getNowNs());
@@ -340,6 +356,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 controlDeadlineNs,
                 Math.min(core.relayedCancels.getNextDeadlineNs(), cancels.oversizedOrders.getNextDeadlineNs()));
         controlDeadlineNs = Math.min(controlDeadlineNs, cancels.limitCancels.getNextDeadlineNs());
+        controlDeadlineNs = Math.min(controlDeadlineNs, core.warnings.getNextDeadlineNs());
         long reserveDeadlineNs = Math.min(closes.reserves.getNextDeadlineNs(), closes.reviews.getNextDeadlineNs());
         long scanDeadlineNs = Math.min(cancels.scan.getNextDeadlineNs(), reserveDeadlineNs);
         return Math.min(Math.min(controlDeadlineNs, scanDeadlineNs), Math.min(creditDeadlineNs, sessionDeadlineNs));
