@@ -1,6 +1,27 @@
-# B783: the exact close reserve overloads a gateway (open)
+# B783, B903: close reserves and parked requests overload a gateway
 
-`market-maker-drain` at 90% is CPU-bound at the busiest gateway: [the trace](../short-shard-entries.md). A slice that is too small for the linear reserve makes every order, replace and cancel evaluate all 256 positions.
+**Problem.** `market-maker-drain` at 90% was CPU-bound at the busiest gateway: [the trace](../short-shard-entries.md). Each order, replace and cancel of a large account evaluated all 256 positions.
 
-A cache with identical results gained 1 to 3%, because the margins had changed before most passes ([figures](../gateway-core.md)). Not tried: one resize at the end of an entry for all releases, and taking the linear increase
-whenever it fits the idle slice once, with a tight resize at the end of the entry.
+*The wrong guess* was that the slices were empty. Counting the requests in `LockstepExchange` showed no sweep at all. An account with 264 orders had a linear need of 18.7 million and a need of 6.8 million by ranges,
+because its quotes offset each other. The difference exceeded its slice of 7.5 million, so once it had left the linear bound it never returned. That affected 5% of the largest market maker's requests
+and 29% of the other three's after 5 s, and the shares grew with the positions.
+
+**Rule.** A pass that evaluates the ranges leaves its result as a *base*. Later orders add their linear bounds to it. That is valid because those bounds hold for any portfolio, so also after any fills of the
+earlier orders, if the slack grows by those lots' skew. `ReserveBoundsPropertyTest` compared it with all fills of 150,000 portfolios. The next pass comes when the sum exceeds the base by half of the slice, or 50 ms after a release.
+
+The gateways' logs of each build were replayed on one thread. The machine was shared, so the times vary by half between rounds, while the passes are exact.
+
+| Step | Tape | Passes for a new order | CPU time for an order, µs |
+|---|---|---|---|
+| Before | 90%, 3 s | 0.81 | 16.2, 18.7 |
+| A slice counts at the level to which it is refilled, and one pass serves all releases of an entry | 90%, 3 s | 0.77 | 17.0, 10.9 |
+| Before | 90%, 5 s | 0.88 | 21.1, 18.7 |
+| Those two, and the base | 90%, 5 s | 0.54 | 9.2, 10.8 |
+| Before | Ordinary, 3 s | 0.54 | 7.2, 7.3 |
+
+The remaining passes are those of small accounts. A cache with identical results had gained [1 to 3%](../gateway-core.md).
+
+**B903.** A grant resumed an account's whole queue of up to 16,384 requests in one entry, which stalled the event loop for 55 to 80 ms. An entry now decides 512 of them, plus as many as it has queued itself,
+plus one for each further account.
+
+**Still open.** While the slices are swept, no bound but the tightest fits, so each new order takes a pass. A steep chain has no base, because its slack is the credit of all spreads after the earlier fills.

@@ -2,6 +2,7 @@ package io.tidemark.margin;
 
 import static io.tidemark.reference.model.MarginMath.capCents;
 
+import io.tidemark.protocol.Money;
 import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.reference.model.MarginMath;
 import io.tidemark.reference.model.PortfolioTerms;
@@ -41,6 +42,9 @@ public final class LinearBounds {
     /** For each contract, the bound of a closing and then that of an opening lot. */
     private final long[] lotBounds;
 
+    /** For each contract, the most that one lot adds to the slack of a portfolio. */
+    private final long[] lotSlacks;
+
     private boolean isSteep;
 
     public LinearBounds(MarginRanges margins) {
@@ -53,6 +57,7 @@ public final class LinearBounds {
         minSkews = new double[productCount];
         maxSkews = new double[productCount];
         lotBounds = new long[2 * terms.products.length];
+        lotSlacks = new long[terms.products.length];
     }
 
     /** Must follow each change of the margins. */
@@ -76,12 +81,22 @@ public final class LinearBounds {
                     roundUpToCents(Math.max(computeOpeningBound(contract, min), computeOpeningBound(contract, max)));
             lotBounds[2 * contract] =
                     roundUpToCents(Math.max(computeClosingBound(contract, min), computeClosingBound(contract, max)));
+            double maxSkew = Math.max(Math.abs(computeSkew(contract, min)), Math.abs(computeSkew(contract, max)));
+            lotSlacks[contract] = isSteep ? Money.MAX_CENTS : roundUpToCents(computeLotSlack(maxSkew));
         }
     }
 
     /** Returns the bound of {@code lots}. It is 0 only if they can remove no credit from any portfolio, so that they need no slack. */
     public long computeBound(int contract, boolean isOpening, long lots) {
         return capCents(MarginMath.multiplySaturated(lots, lotBounds[2 * contract + (isOpening ? 1 : 0)]));
+    }
+
+    /**
+     * Returns the most that fills of {@code lots} add to the slack. With it, the bounds of further lots hold for the portfolio after those
+     * fills, so they can be added to any other bound of {@code lots}.
+     */
+    public long computeSlackRise(int contract, long lots) {
+        return capCents(MarginMath.multiplySaturated(lots, lotSlacks[contract]));
     }
 
     /** For prefetching: reads the bounds of {@code contract}, and returns a meaningless value. */

@@ -80,6 +80,20 @@ class ReserveBoundsPropertyTest {
             return sum == 0 ? 0 : sum + linear.computeSlack(held, ACCOUNT, ranges.getMaxSpreadCredit());
         }
 
+        /** Returns the range reserve of the first {@code baseCount} orders, plus the linear one of the others. */
+        long computeBasedReserve(int baseCount) {
+            ranges.loadPositions(held, ACCOUNT);
+            long sum = linear.computeSlack(held, ACCOUNT, ranges.getMaxSpreadCredit());
+            for (LiveOrder order : orders.subList(0, baseCount)) {
+                ranges.addOrder(order.contract(), order.isLong(), order.isOpening(), order.lots());
+                sum += linear.computeSlackRise(order.contract(), order.lots());
+            }
+            for (LiveOrder order : orders.subList(baseCount, orders.size())) {
+                sum += linear.computeBound(order.contract(), order.isOpening(), order.lots());
+            }
+            return sum + ranges.computeReserve();
+        }
+
         private long sumBounds(PositionStore lots, boolean isOpening) {
             long sum = 0;
             for (int entry = 0; entry < lots.getEntryCount(ACCOUNT); entry++) {
@@ -268,6 +282,11 @@ class ReserveBoundsPropertyTest {
         long lostCredit = trial.computeExactReserve(/* countsRetention= */ false);
         long exactReserve = trial.computeExactReserve(/* countsRetention= */ true);
         assertThat(trial.computeLinearReserve()).as("linear, seed %d", seed).isGreaterThanOrEqualTo(lostCredit);
+        for (int baseCount = 1; baseCount < trial.orders.size(); baseCount++) {
+            assertThat(trial.computeBasedReserve(baseCount))
+                    .as("base of %d orders, seed %d", baseCount, seed)
+                    .isGreaterThanOrEqualTo(lostCredit);
+        }
         long rangeReserve = trial.computeRangeReserve(/* countsRetention= */ false, /* isBisected= */ false);
         assertThat(rangeReserve).as("range, seed %d", seed).isBetween(lostCredit, trial.ranges.getMaxCredit());
         long retainedReserve = trial.computeRangeReserve(/* countsRetention= */ true, /* isBisected= */ false);

@@ -131,9 +131,11 @@ public final class Slice {
         return idle;
     }
 
-    /** Returns whether {@code amount} is within the allowance, and the ledger has not reported a shortage. */
-    public boolean expectsRefill(long amount) {
-        return allowance > 0 && amount <= allowance && denialThreshold == NO_DENIAL && shortage == null;
+    /** Returns the idle amount after a refill, which is expected unless the ledger has reported a shortage. */
+    public long getExpectedIdle() {
+        return denialThreshold == NO_DENIAL && shortage == null
+                ? Math.max(idle, AllocationPolicy.toLevel(allowance))
+                : idle;
     }
 
     /** Returns the amount that is due to the ledger and has not been sent yet. */

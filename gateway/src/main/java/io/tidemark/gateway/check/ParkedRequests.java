@@ -37,6 +37,9 @@ public final class ParkedRequests {
     /** Bounds a request's total wait in a queue that keeps moving, as a multiple of the park timeout. */
     private static final int MAX_WAIT_FACTOR = 20;
 
+    /** About 1 ms of work. The rest of a queue follows in the next entries, so that the other groups of the event loop run in between. */
+    private static final int MAX_RESUMED_PER_ENTRY = 512;
+
     private final LogClock clock;
     private final RequestValidator validator;
     private final Admission admission;
@@ -46,10 +49,12 @@ public final class ParkedRequests {
     private final Set<AccountState> parkedAccounts = new LinkedHashSet<>();
     private int requestCount;
 
-    /** No later than the first timeout of a wait for a lease. */
+    /** No later than the first timeout of a wait for a lease. It is due at once while a queue waits for the next entry. */
     private long leaseDeadlineNs = StateMachine.NO_DEADLINE;
 
+    // Of the current entry. A request that is queued in it adds to the budget, so that arrivals cannot outpace a queue.
     private long parkTimeoutNs;
+    private int resumeBudget;
 
     public ParkedRequests(
             LogClock clock, RequestValidator validator, Admission admission, CreditCheck credit, OrderTable orders) {
@@ -62,6 +67,7 @@ public final class ParkedRequests {
 
     public void beginEntry() {
         parkTimeoutNs = credit.getParkTimeoutNs();
+        resumeBudget = MAX_RESUMED_PER_ENTRY;
     }
 
     public int getRequestCount() {
@@ -110,7 +116,7 @@ public final class ParkedRequests {
                 arrivalNs + MAX_WAIT_FACTOR * parkTimeoutNs);
     }
 
-    /** Evaluates the requests that wait for a lease, a step's permit or a conversion again. */
+    /** Evaluates the requests that wait for a lease, a step's permit, a conversion or the next entry again. */
     public void retryLeaseWaits() {
         if (leaseDeadlineNs == StateMachine.NO_DEADLINE) {
             return;
@@ -193,6 +199,7 @@ public final class ParkedRequests {
             return true;
         }
         admission.announceClaim(request, account);
+        resumeBudget++;
         parkRequest(request, account);
         return false;
     }
@@ -252,7 +259,7 @@ public final class ParkedRequests {
         }
     }
 
-    /** Decides the account's requests until one has to wait. The first must have no pending claim. */
+    /** Decides the account's requests until one has to wait, or the budget is spent. The first must have no pending claim. */
     private void resumeQueue(AccountState account) {
         ParkedQueue queue = getQueue(account);
         while (queue.getLength() > 0) {
@@ -264,6 +271,10 @@ public final class ParkedRequests {
                 return;
             }
             dequeueRequest(request, account);
+            if (--resumeBudget <= 0 && queue.getLength() > 0) {
+                leaseDeadlineNs = Math.min(leaseDeadlineNs, clock.getNowNs() + 1);
+                return;
+            }
         }
         account.queue = null;
         parkedAccounts.remove(account);

@@ -36,7 +36,8 @@ import java.util.concurrent.TimeUnit;
  * behind a resting close. A confirmation changes the credit and both parts at once, and needs no funds, because a fill only narrows
  * the possible positions. So only new marks or terms leave a deficit, which {@link ReserveReviews} resolves.
  *
- * <p>A large account keeps the linear need while that takes at most half of the idle slice.
+ * <p>A large account keeps the linear need while that takes at most half of the idle slice, or of one that the shard is expected to refill.
+ * Otherwise a pass over the portfolio computes a <em>base</em>, to which later orders add their linear bounds until those exceed that half.
  */
 public final class CloseReserves {
     public static final long NOT_LINEAR = -1;
@@ -120,8 +121,10 @@ public final class CloseReserves {
         if (reserve.isLarge ? isOutdated(account) : needs.isLarge(account)) {
             resizeReserve(account, Resize.ORDINARY);
         }
-        long increase = Math.max(0, ReserveNeeds.computeLinearNeed(account, bound) - reserve.getUsableCents());
-        if (!reserve.isLarge || reserve.deficit > 0 || 2 * increase + otherCents > getIdleFunds(account)) {
+        long need = ReserveNeeds.computeLinearNeed(account, bound);
+        long increase = Math.max(0, need - reserve.getUsableCents());
+        long excess = Math.max(increase, need - reserve.baseNeed);
+        if (!reserve.isLarge || reserve.deficit > 0 || 2 * excess + otherCents > getExpectedFunds(account)) {
             return NOT_LINEAR;
         }
         setLinear(account, true);
@@ -178,8 +181,9 @@ public final class CloseReserves {
     public void onLotsOrdered(AccountState account, int contract, boolean isOpening, int lots, long cents) {
         ReserveState reserve = account.reserve;
         if (reserve.isLarge) {
-            reserve.orderedBound =
-                    capCents(reserve.orderedBound + margins.getLinearBounds().computeBound(contract, isOpening, lots));
+            long bound = margins.getLinearBounds().computeBound(contract, isOpening, lots);
+            reserve.orderedBound = capCents(reserve.orderedBound + bound);
+            reserve.addedBound = reserve.hasBase() ? capCents(reserve.addedBound + bound) : 0;
         }
         if (cents > 0) {
             changeReserve(account, cents, /* withheldCents= */ 0);
@@ -204,16 +208,21 @@ public final class CloseReserves {
         if (bound == 0) {
             return 0;
         }
-        if (!reserve.isLinear || isOutdated(account) || reserve.orderedBound > Money.MAX_CENTS) {
+        if (!reserve.isLarge || isOutdated(account) || reserve.orderedBound > Money.MAX_CENTS) {
             return resizeReserve(account, Resize.ORDINARY);
         }
         reserve.orderedBound -= bound;
+        if (!reserve.isLinear) {
+            // One pass serves all releases of the entry.
+            scheduleResize(account);
+            return 0;
+        }
         long excess =
-                Math.max(0, reserve.getTotalCents() - ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0));
+                Math.max(0, reserve.getTotalCents() - ReserveNeeds.computeLinearNeed(account, /* furtherBound= */ 0));
         long releasedCents = Math.min(excess, reserve.frozenCents);
         changeReserve(account, -releasedCents, /* withheldCents= */ 0);
         holder.releaseCredit(account.member.getFundsSlice(), releasedCents, holder.getEpoch());
-        if (excess > releasedCents) {
+        if (excess > releasedCents || reserve.hasBase()) {
             scheduleResize(account);
         }
         return releasedCents;
@@ -324,6 +333,7 @@ public final class CloseReserves {
         reserve.isLarge = false;
         reserve.linearSlack = 0;
         reserve.orderedBound = 0;
+        reserve.clearBase();
         reserve.isLinear = false;
         reserve.deficit = 0;
         reserve.isDeficitDue = false;
@@ -345,7 +355,8 @@ public final class CloseReserves {
         int keptCount = 0;
         for (int index = 0; index < scheduledAccounts.size(); index++) {
             AccountState account = scheduledAccounts.get(index);
-            if (account.reserve.isLarge && clock.getNowNs() < scheduleDeadlineNs && getIdleFunds(account) > 0) {
+            boolean canWait = account.reserve.isLarge && (account.reserve.isLinear || !account.reserve.isActive());
+            if (canWait && clock.getNowNs() < scheduleDeadlineNs && getExpectedFunds(account) > 0) {
                 scheduledAccounts.set(keptCount++, account);
             } else {
                 account.reserve.isResizeScheduled = false;
@@ -436,19 +447,19 @@ public final class CloseReserves {
                     || !(hadStaleLots || needs.hasStaleLots(account));
             excessCreditChange = needs.computeExcessCredit(account) - previousExcessCredit;
         }
+        long previousCents = Math.min(reserve.getTotalCents(), reserve.baseNeed);
         needs.loadPositions(account);
         needs.updateLinearFigures(account);
         // The reserve that leaves the credit less the reserve unchanged at the latest marks.
         long covered = reserve.getTotalCents()
                 + (previousCredit == Long.MAX_VALUE ? 0 : reserve.hedgeCredit - previousCredit - excessCreditChange);
 
-        long need = ReserveNeeds.computeLinearNeed(account, /* addedBound= */ 0);
-        long idleCents = getIdleFunds(account);
+        long need = ReserveNeeds.computeLinearNeed(account, /* furtherBound= */ 0);
         boolean isLinear = reserve.isLarge
                 && (kind == Resize.ORDINARY || kind == Resize.REVIEW)
-                && idleCents > 0
+                && getExpectedFunds(account) > 0
                 && reserve.carriedDeficit == 0
-                && 2 * (need - Math.min(covered, reserve.getTotalCents())) <= idleCents;
+                && 2 * (need - Math.min(covered, previousCents)) <= getIdleFunds(account);
         if (!isLinear) {
             need = Math.min(reserve.isLarge ? need : Long.MAX_VALUE, computeLiveNeed(account, kind, covered));
         } else if (need > covered && holder.tryTake(account.member.getFundsSlice(), need - covered)) {
@@ -575,6 +586,10 @@ public final class CloseReserves {
 
     private static boolean isReview(Resize kind) {
         return kind == Resize.REVIEW || kind == Resize.RELAXED;
+    }
+
+    private static long getExpectedFunds(AccountState account) {
+        return account.member.getFundsSlice().getExpectedIdle();
     }
 
     private static long getIdleFunds(AccountState account) {

@@ -93,10 +93,13 @@ public final class ReserveNeeds {
         return bisectedKey != NO_LEG || account.orderCount <= MAX_VISITED_ORDER_COUNT;
     }
 
-    /** Returns the linear need of a large account with further lots whose bound is {@code addedBound}. It takes constant time. */
-    static long computeLinearNeed(AccountState account, long addedBound) {
-        long bound = account.reserve.orderedBound + addedBound;
-        return bound == 0 ? 0 : Math.min(account.reserve.hedgeCredit, account.reserve.linearSlack + bound);
+    /** Returns the linear need of a large account with further lots whose bound is {@code furtherBound}. It takes constant time. */
+    static long computeLinearNeed(AccountState account, long furtherBound) {
+        ReserveState reserve = account.reserve;
+        long bound = Math.min(reserve.orderedBound, reserve.baseNeed + reserve.addedBound) + furtherBound;
+        return reserve.orderedBound + furtherBound == 0
+                ? 0
+                : Math.min(reserve.hedgeCredit, reserve.linearSlack + bound);
     }
 
     boolean isLarge(AccountState account) {
@@ -138,10 +141,12 @@ public final class ReserveNeeds {
         reserve.linearSlack =
                 reserve.isLarge ? bounds.computeSlack(lots, account.index, ranges.getMaxSpreadCredit()) : 0;
         reserve.orderedBound = reserve.isLarge ? sumOrderedBounds(account) : 0;
+        reserve.clearBase();
     }
 
     /**
-     * Returns the need of the live orders and of {@code further}. It follows {@link #loadPositions}.
+     * Returns the need of the live orders and of {@code further}. It follows {@link #loadPositions}. Without {@code further} it also
+     * follows {@link #updateLinearFigures}, and sets the base of a large account's linear need.
      *
      * @param bisectedKey the key of the order whose leg is bisected, {@link #FURTHER_LEG} or {@link #NO_LEG}
      */
@@ -155,7 +160,15 @@ public final class ReserveNeeds {
         }
         addLiveOrders(ranges, account, bisectedKey);
         boolean countsRetention = countsRetention(account, bisectedKey);
-        if (countsRetention && hasClosingLots(account)) {
+        boolean visitsOrders = countsRetention && hasClosingLots(account);
+        if (account.reserve.isLarge && further == null && bisectedKey == NO_LEG) {
+            account.reserve.baseNeed = ranges.computeReserve();
+            account.reserve.addedBound = sumSlackRises(account);
+            if (!visitsOrders) {
+                return account.reserve.baseNeed;
+            }
+        }
+        if (visitsOrders) {
             for (Order order = orders.findFirstOrder(account); order != null; order = orders.findNextOrder(order)) {
                 // The shard retains nothing for a fenced epoch.
                 if (!order.isOpening && order.lotMargin < 0 && order.epoch == holder.getEpoch()) {
@@ -228,6 +241,16 @@ public final class ReserveNeeds {
             sum = capCents(sum
                     + bounds.computeBound(contract, /* isOpening= */ false, lots.getLots(row, /* isOpening= */ false))
                     + bounds.computeBound(contract, /* isOpening= */ true, lots.getLots(row, /* isOpening= */ true)));
+        }
+        return sum;
+    }
+
+    private long sumSlackRises(AccountState account) {
+        OrderedLots lots = positions.getOrderedLots();
+        long sum = 0;
+        for (int row = account.firstOrderedRow; row != OrderedLots.NO_ROW; row = lots.getNextRow(row)) {
+            long lotCount = lots.getLots(row, /* isOpening= */ false) + lots.getLots(row, /* isOpening= */ true);
+            sum = capCents(sum + margins.getLinearBounds().computeSlackRise(lots.getContract(row), lotCount));
         }
         return sum;
     }

@@ -8,6 +8,8 @@ import java.io.IOException;
 
 /** The close reserve of one account. The classes of the package {@code close} change it. Amounts are cents. */
 public final class ReserveState {
+    public static final long NO_BASE = Long.MAX_VALUE;
+
     /** Owned by {@code ConfirmedPositions}. */
     public boolean hasConfirmedLots;
 
@@ -20,6 +22,12 @@ public final class ReserveState {
     public long linearSlack;
     public long orderedBound;
     public boolean isLarge;
+
+    /** The need by ranges, without any retention, of the lots that were ordered at the latest resize. Is {@link #NO_BASE} if that did not compute it. */
+    public long baseNeed = NO_BASE;
+
+    /** The linear bounds of the lots that were ordered since then, and what the earlier ones can add to the slack. It is 0 without a base. */
+    public long addedBound;
 
     // Owned by CloseReserves from here on. The two parts of the reserve: frozen from the slice, and withheld by the
     // shard.
@@ -74,6 +82,15 @@ public final class ReserveState {
         return frozenCents + withheldCredit;
     }
 
+    public boolean hasBase() {
+        return baseNeed != NO_BASE;
+    }
+
+    public void clearBase() {
+        baseNeed = NO_BASE;
+        addedBound = 0;
+    }
+
     /** Returns what the shard keeps from grants. */
     public long getShardHold() {
         return MarginMath.capCents(lossHold + heldDeficit);
@@ -107,6 +124,7 @@ public final class ReserveState {
             output.writeBoolean(isDeficitDue);
             output.writeBoolean(hasUnconfirmedLots);
             output.writeBoolean(claimedCents > 0 && followsEarlierRequest);
+            Snapshots.writeLongs(output, baseNeed, addedBound);
         }
     }
 
@@ -134,6 +152,8 @@ public final class ReserveState {
             isDeficitDue = input.readBoolean();
             hasUnconfirmedLots = input.readBoolean();
             followsEarlierRequest = input.readBoolean();
+            baseNeed = input.readLong();
+            addedBound = input.readLong();
         }
     }
 

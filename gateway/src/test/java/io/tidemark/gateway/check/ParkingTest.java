@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +25,25 @@ class ParkingTest extends GatewayFixture {
         runLedger();
 
         expectEvents("accepted 1 x100 1000.00", "rejected 2 insufficient_funds");
+    }
+
+    /** B903. */
+    @Test
+    void longQueueIsDecidedInOrderOverSeveralEntries() {
+        int queuedCount = 4_000;
+        sendOrder(ACCOUNT, 1, 80, 100);
+        for (int index = 0; index < queuedCount; index++) {
+            sendOrder(ACCOUNT, 2 + index, 0, 100);
+        }
+
+        runLedger();
+        assertThat(events).hasSizeLessThan(queuedCount);
+        advanceTime(Duration.ofMillis(1));
+
+        assertThat(events)
+                .map(Event::orderId)
+                .isEqualTo(LongStream.rangeClosed(1, queuedCount + 1).boxed().toList());
+        skipEvents();
     }
 
     @Test

@@ -69,7 +69,7 @@ class SteepChainTest extends ScriptedTest {
 
     @Test
     @ExpectedToFail(
-            value = "B783: with a small slice, each request takes a pass over the portfolio",
+            value = "B783: in a steep chain with a small slice, each request takes a pass over the portfolio",
             withExceptions = AssertionError.class)
     void burstWhoseLinearReserveExceedsTheSliceTakesFewPasses() {
         earnCreditBeyondTheSlice();

@@ -159,6 +159,7 @@ final class ReserveSections {
             output.write(
                     /* isLarge, isLinear, isRelaxed, isDeficitDue, hasUnconfirmedLots, followsEarlierRequest */ new byte
                             [6]);
+            Snapshots.writeLongs(output, /* baseNeed */ Long.MAX_VALUE, /* addedBound */ 0);
         }
     }
 
