@@ -45,6 +45,12 @@ final class PoliciesCommand implements Runnable {
                     "Pause a third of the groups for this long, in the middle of the tape. The seed selects them.")
     long failoverMs;
 
+    @Option(
+            names = "--slow-sync-ms",
+            paramLabel = "N",
+            description = "After 0.5 s, all groups share a disk with syncs of this mean time.")
+    long slowSyncMs;
+
     @Option(names = "--hindsight", description = "Also estimate the misses of the best fixed split of the limits.")
     boolean includesHindsight;
 
@@ -63,8 +69,12 @@ final class PoliciesCommand implements Runnable {
                         + "| Reservation messages per 1,000 | p99, ms | p99.9, ms |");
         output.println("|---:".repeat(12) + "|");
         for (long commitTimeUs : commitTimesUs) {
-            var commitTimes =
-                    new CommitTimes(Duration.of(commitTimeUs, ChronoUnit.MICROS), hasStalls, options.seed(), failover);
+            var commitTimes = new CommitTimes(
+                    Duration.of(commitTimeUs, ChronoUnit.MICROS),
+                    hasStalls,
+                    options.seed(),
+                    failover,
+                    Duration.ofMillis(slowSyncMs));
             PolicyTrial trial = PolicyTrial.runTrial(workload, commitTimes, event -> {});
             output.printf("| %d | %s |%n", commitTimeUs, formatFigures(trial));
         }

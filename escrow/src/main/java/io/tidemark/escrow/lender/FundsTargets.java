@@ -18,7 +18,7 @@ final class FundsTargets {
     private static final int ENGINE_PART_DIVISOR = 64;
 
     /** At most this part of the gateways' funds is divided by demand. */
-    private static final double MAX_DEMAND_FRACTION = 0.4;
+    private static final double MAX_DEMAND_FRACTION = 0.75;
 
     /** A gateway gets at most this multiple of its steady demand, 150 ms of claims, on top of its even share. */
     private static final double MAX_DEMAND_FACTOR = 1.5;

@@ -121,10 +121,14 @@ final class Granter {
         }
     }
 
-    /** Leaves room for one order even at level 0, so that a requote reuses the margin of the cancelled order. */
+    /**
+     * A short grant does not lower the level, or the holder would return its releases just while it lacks credit. The result leaves
+     * room for one order even at level 0, so that a requote reuses the margin of the cancelled order.
+     */
     private long computeAllowance(WaitingRequest request) {
-        long level =
-                Math.min(request.getProjectedIdle(), Math.max(targets.getLevel(request.loan), request.expectedDemand));
+        long level = Math.min(
+                Math.max(request.getProjectedIdle(), AllocationPolicy.toLevel(request.loan.allowance)),
+                Math.max(targets.getLevel(request.loan), request.expectedDemand));
         // Queued claims without a parked one wait for a lease, and their part must stay at the holder until then.
         long queuedAmount = request.smallestClaim == 0 ? request.requiredAmount : 0;
         return SaturatingMath.add(queuedAmount, Math.max(AllocationPolicy.toAllowance(level), request.peakClaim));

@@ -49,7 +49,10 @@ final class Rebalancer {
         long freeBefore = pool.getFree();
         boolean isSweepDue = pool.getDeficit() > 0 || pool.getFree() < pool.hold + pool.blocked;
         long denialTimeNs = Long.MAX_VALUE;
-        if (!pool.requests.isEmpty()) {
+        if (pool.requests.isEmpty()) {
+            targets.computeTargets(pool, nowNs);
+        } else {
+            // The targets precede the grants, because only a request states what its holder has left.
             long bound = pool.getAvailableBound();
             denialTimeNs = denyRequests(pool, bound);
             // A trim cannot recover that much.
@@ -58,7 +61,6 @@ final class Rebalancer {
             granter.grantRequests(pool, /* isExact= */ isSweepDue || nowNs < pool.exhaustedUntilNs, nowNs);
         }
         if (!isSweepDue) {
-            targets.computeTargets(pool, nowNs);
             restoreSlices(pool, /* hasGranted= */ pool.getFree() < freeBefore);
             trimAllowances(pool);
         }

@@ -9,8 +9,10 @@ import java.util.random.RandomGenerator;
  *
  * @param hasStalls whether the group also pauses for 20 to 80 ms, every 2 s on average, as in a garbage collection
  * @param stallSeed selects the times of the stalls, which do not depend on the traffic or on the policy
+ * @param slowSyncTime unless zero, the mean time of a sync of the {@link SlowDisk}
  */
-public record CommitTimes(Duration median, boolean hasStalls, long stallSeed, Failover failover) {
+public record CommitTimes(
+        Duration median, boolean hasStalls, long stallSeed, Failover failover, Duration slowSyncTime) {
     /** Commit times are log-normal with this deviation, so that 1 in 100 takes twice the median. */
     private static final double DEVIATION = 0.3;
 
@@ -19,7 +21,7 @@ public record CommitTimes(Duration median, boolean hasStalls, long stallSeed, Fa
     private static final long MEAN_STALL_INTERVAL_NS = TimeUnit.SECONDS.toNanos(2);
 
     public CommitTimes(Duration median, boolean hasStalls, long stallSeed) {
-        this(median, hasStalls, stallSeed, Failover.NONE);
+        this(median, hasStalls, stallSeed, Failover.NONE, Duration.ZERO);
     }
 
     public static CommitTimes createWithoutStalls(Duration median) {

@@ -60,6 +60,7 @@ final class UnreplicatedExchange {
     private final Exchange exchange;
     private final GroupLayout layout;
     private final CommitTimes commitTimes;
+    private final SlowDisk slowDisk;
     private final List<Group> groups = new ArrayList<>();
     private final Queue<Wakeup> wakeups = new PriorityQueue<>(Comparator.comparingLong(Wakeup::timeNs)
             .thenComparingInt(Wakeup::group)
@@ -158,7 +159,8 @@ final class UnreplicatedExchange {
             entryLength = inputs.size();
             entryCommandCount = inFlightCount;
             entryTimeNs = nowNs;
-            long commitNs = nowNs + commitTimes.drawCommitTimeNs(random);
+            long commitNs =
+                    nowNs + Math.max(commitTimes.drawCommitTimeNs(random), slowDisk.getDelayNs(nowNs - TAPE_START_NS));
             while (nextStallNs <= commitNs) {
                 long stallEndNs = nextStallNs + commitTimes.drawStallDurationNs(stallRandom);
                 commitNs = Math.max(commitNs, stallEndNs);
@@ -213,6 +215,7 @@ final class UnreplicatedExchange {
             Exchange exchange, AllocationPolicy policy, CommitTimes commitTimes, Consumer<AuditedEvent> eventListener) {
         this.exchange = exchange;
         this.commitTimes = commitTimes;
+        slowDisk = new SlowDisk(commitTimes.slowSyncTime(), commitTimes.stallSeed());
         stallSeeds = new SplittableRandom(commitTimes.stallSeed());
         layout = new GroupLayout(
                 exchange.referenceData().getGatewayCount(),

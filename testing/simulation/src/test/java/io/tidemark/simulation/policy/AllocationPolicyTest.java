@@ -112,10 +112,31 @@ class AllocationPolicyTest {
         var failover = new Failover(0, Duration.ofMillis(400), Duration.ofMillis(130));
         PolicyTrial trial = runTrial(
                 createOptions(Scenario.ORDINARY).ordersPerSecond(100_000).duration(Duration.ofMillis(700)),
-                new CommitTimes(COMMIT_TIME.median(), /* hasStalls= */ false, /* stallSeed= */ 0, failover));
+                new CommitTimes(
+                        COMMIT_TIME.median(), /* hasStalls= */ false, /* stallSeed= */ 0, failover, Duration.ZERO));
 
         assertThat(trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount())
                 .isZero();
+    }
+
+    @Test
+    void slowDiskCausesFewFalseRejectsOfTheMarketMaker() {
+        long falseRejectCount = 0;
+        for (int seed = 1; seed <= 4; seed++) {
+            PolicyTrial trial = runTrial(
+                    createOptions(Scenario.ORDINARY)
+                            .hedgesMarketMakers(true)
+                            .ordersPerSecond(50_000)
+                            .duration(Duration.ofMillis(1_500))
+                            .seed(seed),
+                    new CommitTimes(
+                            COMMIT_TIME.median(), /* hasStalls= */ false, seed, Failover.NONE, Duration.ofMillis(6)));
+            falseRejectCount +=
+                    trial.countFalseRejects().countsByMember().get("MAKER").falseRejectCount();
+        }
+
+        // It is 14 to 69 under similar policies, and about 300 if a short grant lowers the level.
+        assertThat(falseRejectCount).isLessThan(150);
     }
 
     @Test
