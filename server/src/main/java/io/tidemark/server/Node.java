@@ -52,6 +52,9 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
+    /** More threads would take the cores of the unpinned loops (journal/thread-placement.md). */
+    private static final double APPLY_THREADS_PER_LOOP = 0.42;
+
     private final Resources resources = new Resources();
     private final List<ReplicaLoop> loops = new ArrayList<>();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
@@ -224,8 +227,8 @@ public final class Node implements AutoCloseable {
                         replicas.stream().map(ReplicaDefinition::dataDirectory).toList())),
                 new SharedConnections(),
                 new ReentrantLock(/* fair= */ true),
-                // More threads would take the cores of the unpinned loops (journal/thread-placement.md).
-                Worker.createExecutor("task-apply", (config.loops().size() + 1) / 2),
+                Worker.createExecutor("task-apply", (int)
+                        Math.ceil(APPLY_THREADS_PER_LOOP * config.loops().size())),
                 resources);
     }
 
