@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.NodeJavaOptions;
 import io.tidemark.cli.fix.FixTarget;
+import io.tidemark.client.OperatorClient;
+import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.exchange.Exchange;
@@ -193,6 +195,7 @@ public final class WarmUp {
         System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, UTF_8));
         try (var nodes = new ScratchCluster()) {
             ClusterDirectory cluster = nodes.startNodes(directory, workload.exchange(), usesTls, isShared);
+            queryAllGroups(cluster);
             var warmUp = new WarmUp(cpuBudget, maxCrashCount);
             player.playTape(
                     cluster,
@@ -201,6 +204,15 @@ public final class WarmUp {
         } finally {
             System.setErr(logStream);
             IoUtil.delete(directory.toFile(), /* ignoreFailures= */ true);
+        }
+    }
+
+    /** The first query of a process would otherwise discard the compiled code that applies entries. */
+    private static void queryAllGroups(ClusterDirectory cluster) throws IOException {
+        try (var operator = OperatorClient.connect(cluster.createClientConfig(UserRole.OPERATOR))) {
+            for (int group = 0; group < operator.getLayout().getGroupCount(); group++) {
+                operator.call(group, new AdminRequest.GetCounters(), TIMEOUT).join();
+            }
         }
     }
 

@@ -21,6 +21,9 @@ final class WarmUpWorkload {
 
     private static final int SHARED_ENGINE_COUNT = 2;
 
+    /** A market maker then holds 64 contracts, and the gateways and the shards treat its accounts as large ones. */
+    private static final int PRODUCT_COUNT = 16;
+
     private WarmUpWorkload() {}
 
     static Workload generateWorkload(Duration cpuBudget, boolean isShared) {
@@ -28,6 +31,7 @@ final class WarmUpWorkload {
                 WorkloadGenerator.generate(WorkloadOptions.builder(Preset.SMALL, Scenario.TRANSFERS)
                         .gatewayCount(isShared ? SHARED_GATEWAY_COUNT : 1)
                         .engineCount(isShared ? SHARED_ENGINE_COUNT : 1)
+                        .productCount(PRODUCT_COUNT)
                         .ordersPerSecond(ORDERS_PER_CPU_SECOND)
                         .utilizationPercent(90)
                         .limitRoomOrders(0)

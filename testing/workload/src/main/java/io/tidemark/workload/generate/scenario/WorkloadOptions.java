@@ -69,11 +69,11 @@ public record WorkloadOptions(
 
     /** Starts from a preset's values, seed 1 and a utilization of 70%. */
     public static final class Builder {
-        private final Preset preset;
         private final Scenario scenario;
         private long seed = 1;
         private int gatewayCount;
         private int engineCount;
+        private int productCount;
         private int memberCount;
         private int accountCount;
         private int ordersPerSecond;
@@ -86,10 +86,10 @@ public record WorkloadOptions(
         private long firstOrderId = 1;
 
         private Builder(Preset preset, Scenario scenario) {
-            this.preset = preset;
             this.scenario = scenario;
             gatewayCount = preset.gatewayCount;
             engineCount = preset.engineCount;
+            productCount = preset.productCount;
             memberCount = preset.memberCount;
             accountCount = preset.accountCount;
             ordersPerSecond = preset.ordersPerSecond;
@@ -109,6 +109,11 @@ public record WorkloadOptions(
 
         public Builder engineCount(int value) {
             engineCount = value;
+            return this;
+        }
+
+        public Builder productCount(int value) {
+            productCount = value;
             return this;
         }
 
@@ -170,7 +175,7 @@ public record WorkloadOptions(
                     seed,
                     gatewayCount,
                     engineCount,
-                    Math.max(preset.productCount, engineCount),
+                    Math.max(productCount, engineCount),
                     memberCount,
                     accountCount,
                     ordersPerSecond,
