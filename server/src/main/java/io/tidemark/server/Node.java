@@ -52,9 +52,6 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-    /** More threads would take the cores of the unpinned loops (journal/thread-placement.md). */
-    private static final double APPLY_THREADS_PER_LOOP = 0.42;
-
     private final Resources resources = new Resources();
     private final List<ReplicaLoop> loops = new ArrayList<>();
     private final CompletableFuture<Boolean> termination = new CompletableFuture<>();
@@ -62,6 +59,7 @@ public final class Node implements AutoCloseable {
     private final ProcessConfig config;
     private final @Nullable SSLContext tlsContext;
     private @Nullable SharedLog sharedLog;
+    private List<ReplicaLoop> pinnedLoops = List.of();
     private List<Integer> cores = List.of();
 
     /**
@@ -114,17 +112,21 @@ public final class Node implements AutoCloseable {
         return Files.exists(replica.dataDirectory().resolve(LogOwnerFile.FILE_NAME));
     }
 
-    /** Pins the loops of gateways and engines and the write-ahead log, if the host has enough cores. Call it before {@link #run}. */
+    /** Pins the loops and the write-ahead log, if the host has enough cores. Call it before {@link #run}. */
     public void pinThreads() {
         if (!topology.tuning().getText(Setting.THREAD_PINNING).equals("auto") || !config.isShared()) {
             return;
         }
         int processCount =
                 topology.countProcessesOnHost(topology.listReplicas(config).get(0));
-        CorePinning.claimCores(listPinnedLoops().size(), processCount).ifPresent(claimed -> {
+        // An accept waits for its gateway, after a miss of lots for its engine, and only rarely for a shard.
+        pinnedLoops = CorePinning.hasEnoughCores(loops.size() * processCount)
+                ? loops
+                : loops.stream().filter(loop -> loop.getRole() != Role.LEDGER).toList();
+        CorePinning.claimCores(pinnedLoops.size(), processCount).ifPresent(claimed -> {
             cores = claimed.loopCores();
             LOG.info(
-                    "{} pins its gateway and engine loops to the cores {}, and its log to core {}",
+                    "{} pins its loops to the cores {}, and its log to core {}",
                     config.name(),
                     cores,
                     claimed.logCore());
@@ -227,8 +229,8 @@ public final class Node implements AutoCloseable {
                         replicas.stream().map(ReplicaDefinition::dataDirectory).toList())),
                 new SharedConnections(),
                 new ReentrantLock(/* fair= */ true),
-                Worker.createExecutor("task-apply", (int)
-                        Math.ceil(APPLY_THREADS_PER_LOOP * config.loops().size())),
+                // More threads would take the cores of the unpinned loops (journal/thread-placement.md).
+                Worker.createExecutor("task-apply", (config.loops().size() + 1) / 2),
                 resources);
     }
 
@@ -258,15 +260,10 @@ public final class Node implements AutoCloseable {
         openedLoops.forEach(loop -> loops.add(loop.join()));
     }
 
-    /** An accept waits for its gateway, and after a miss for its engine too. */
-    private List<ReplicaLoop> listPinnedLoops() {
-        return loops.stream().filter(loop -> loop.getRole() != Role.LEDGER).toList();
-    }
-
     private void runLoop(ReplicaLoop loop, AtomicInteger runningCount) {
         try {
-            if (!cores.isEmpty() && listPinnedLoops().contains(loop)) {
-                loop.pinThread(cores.get(listPinnedLoops().indexOf(loop)));
+            if (!cores.isEmpty() && pinnedLoops.contains(loop)) {
+                loop.pinThread(cores.get(pinnedLoops.indexOf(loop)));
             }
             loop.getEventLoop().run();
             if (runningCount.decrementAndGet() == 0) {

@@ -125,15 +125,15 @@ public final class ReplicaPlacement {
 
     /** The loops leave almost half of the cores to the followers, the write-ahead log and the kernel. */
     private int countLoops(Role role) {
-        return Math.max(1, (int) Math.round(0.57 * coresPerProcess * getShare(role)));
+        return Math.max(1, (int) Math.round(0.56 * coresPerProcess * getShare(role)));
     }
 
     /** Returns the role's approximate share of a cluster's CPU time. */
     private static double getShare(Role role) {
         return switch (role) {
-            case GATEWAY -> 0.63;
-            case ENGINE -> 0.28;
-            case LEDGER -> 0.09;
+            case GATEWAY -> 0.6;
+            case ENGINE -> 0.3;
+            case LEDGER -> 0.1;
         };
     }
 

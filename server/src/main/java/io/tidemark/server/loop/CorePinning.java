@@ -50,7 +50,7 @@ public final class CorePinning {
      */
     public static Optional<Cores> claimCores(int loopCount, int processCount) {
         int coreCount = Runtime.getRuntime().availableProcessors();
-        if (loopCount * processCount > MAX_PINNED_SHARE * coreCount || coreCount < MIN_CORE_COUNT) {
+        if (!hasEnoughCores(loopCount * processCount)) {
             return Optional.empty();
         }
         try {
@@ -60,6 +60,12 @@ public final class CorePinning {
             LoggerFactory.getLogger(CorePinning.class).warn("cannot pin threads to cores: {}", error.toString());
             return Optional.empty();
         }
+    }
+
+    /** Returns whether this host can give {@code loopCount} loops a core each. */
+    public static boolean hasEnoughCores(int loopCount) {
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return coreCount >= MIN_CORE_COUNT && loopCount <= MAX_PINNED_SHARE * coreCount;
     }
 
     public static void pinCurrentThread(int core) {
