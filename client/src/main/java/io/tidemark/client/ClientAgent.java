@@ -6,7 +6,7 @@ import io.tidemark.client.core.CoreListener;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
-import io.tidemark.client.core.WarningMerger;
+import io.tidemark.client.decode.WarningMerger;
 import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.client.flow.WaitingRequest;
 import io.tidemark.protocol.Codes;

@@ -1,7 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.core.Directory;
-import io.tidemark.client.core.WireEnums;
+import io.tidemark.client.decode.WireEnums;
 import io.tidemark.protocol.user.UserNames;
 import io.tidemark.protocol.warning.LimitExcess;
 import io.tidemark.protocol.wire.AccountEventDecoder;

@@ -26,7 +26,7 @@ import io.tidemark.gateway.warning.AccountUses;
 import io.tidemark.gateway.warning.GatewayWarnings;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
-import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.request.RequestDeduplicator;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.replication.channel.Outbox;

@@ -1,6 +1,6 @@
 package io.tidemark.gateway;
 
-import static io.tidemark.protocol.RequestFields.hasValidEnums;
+import static io.tidemark.protocol.request.RequestFields.hasValidEnums;
 
 import io.tidemark.gateway.cancel.Cancellations;
 import io.tidemark.gateway.cancel.MassCancels;
@@ -13,10 +13,10 @@ import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.UserIds;
+import io.tidemark.protocol.request.RequestDeduplicator;
 import io.tidemark.protocol.user.AccountSet;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.Flag;

@@ -3,7 +3,7 @@ package io.tidemark.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.gateway.query.LiveOrder;
-import io.tidemark.protocol.OrderLots;
+import io.tidemark.protocol.lots.OrderLots;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.ReduceFrozenEncoder;

@@ -11,7 +11,7 @@ import io.tidemark.audit.promise.Violation;
 import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.gateway.Gateway;
 import io.tidemark.gateway.query.LiveOrder;
-import io.tidemark.protocol.OrderLots;
+import io.tidemark.protocol.lots.OrderLots;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceUpdate;

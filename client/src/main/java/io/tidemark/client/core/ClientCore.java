@@ -2,6 +2,8 @@ package io.tidemark.client.core;
 
 import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.client.flow.OrderBacklog;
+import io.tidemark.client.queue.CallQueue;
+import io.tidemark.client.queue.RequestQueue;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
@@ -48,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientCore implements Closeable {
     /** Back pressure: the request was not queued. */
-    public static final long QUEUE_FULL = -1;
+    public static final long QUEUE_FULL = RequestQueue.QUEUE_FULL;
 
     /** Transfers and admin calls have the ids below. */
     static final long MIN_CLIENT_ID = 1L << 48;

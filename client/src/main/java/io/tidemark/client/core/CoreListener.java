@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import io.tidemark.client.decode.WarningMerger;
 import io.tidemark.protocol.warning.WarningUpdate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;

@@ -1,6 +1,10 @@
 package io.tidemark.client.core;
 
+import io.tidemark.client.decode.WireEnums;
 import io.tidemark.client.flow.GrantedWindow;
+import io.tidemark.client.queue.CallQueue;
+import io.tidemark.client.queue.RequestQueue;
+import io.tidemark.client.queue.WritePacer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
@@ -129,7 +133,9 @@ final class GroupSession implements LeaderTracker.Listener {
             state = leader.sendNow(encodeOpenSession()) ? State.OPENING : State.CLOSED;
             return false;
         }
-        calls.sendCalls(leader);
+        while (calls.hasUnsentCalls() && leader.canSend()) {
+            leader.sendNow(calls.takeUnsentCall());
+        }
         pacer.onApplied(requests.getAppliedId(), nowNs);
         boolean hasRequests = requests.hasUnsentRequests() && leader.canSend();
         boolean isWriteDue = pacer.isWriteDue(nowNs);

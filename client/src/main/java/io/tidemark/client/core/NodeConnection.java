@@ -1,5 +1,6 @@
 package io.tidemark.client.core;
 
+import io.tidemark.client.decode.WireEnums;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.net.Endpoint;

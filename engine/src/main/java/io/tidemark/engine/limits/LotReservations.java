@@ -2,10 +2,10 @@ package io.tidemark.engine.limits;
 
 import io.tidemark.engine.book.BookOrder;
 import io.tidemark.protocol.FixedMessage;
-import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.lots.LotReservation;
 import io.tidemark.protocol.wire.LotsReservedEncoder;
 import io.tidemark.protocol.wire.ReservationReleaseDecoder;
 import io.tidemark.protocol.wire.ReservationRequestDecoder;

@@ -1,6 +1,6 @@
 package io.tidemark.server.session;
 
-import static io.tidemark.protocol.RequestFields.hasValidEnums;
+import static io.tidemark.protocol.request.RequestFields.hasValidEnums;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
 import io.tidemark.protocol.Messages;

@@ -5,8 +5,8 @@ import static io.tidemark.server.session.SimulatedServers.GATEWAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
+import io.tidemark.protocol.request.RequestDeduplicator;
 import io.tidemark.protocol.wire.ErrorCode;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.MessageHeaderEncoder;

@@ -1,7 +1,7 @@
 package io.tidemark.trail.file;
 
 import io.tidemark.client.core.Directory;
-import io.tidemark.client.core.WireEnums;
+import io.tidemark.client.decode.WireEnums;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;

@@ -2,7 +2,7 @@ package io.tidemark.audit.log.state;
 
 import io.tidemark.audit.promise.AuditedPromise;
 import io.tidemark.audit.promise.Violation;
-import io.tidemark.protocol.LotReservation;
+import io.tidemark.protocol.lots.LotReservation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

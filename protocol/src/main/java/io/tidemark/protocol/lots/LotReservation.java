@@ -1,4 +1,4 @@
-package io.tidemark.protocol;
+package io.tidemark.protocol.lots;
 
 /** Lots of the position limits that an engine holds for one order that it has not received yet. */
 public record LotReservation(

@@ -1,4 +1,4 @@
-package io.tidemark.client.core;
+package io.tidemark.client.decode;
 
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.Effect;
@@ -20,8 +20,9 @@ public final class WireEnums<E extends Enum<E>> {
     public static final WireEnums<TimeInForce> TIMES_IN_FORCE =
             new WireEnums<>(TimeInForce.NULL_VAL, TimeInForce::value);
     public static final WireEnums<Reason> REASONS = new WireEnums<>(Reason.NULL_VAL, Reason::value);
-    static final WireEnums<ErrorCode> ERROR_CODES = new WireEnums<>(ErrorCode.NULL_VAL, ErrorCode::value);
-    static final WireEnums<AdminStatus> ADMIN_STATUSES = new WireEnums<>(AdminStatus.NULL_VAL, AdminStatus::value);
+    public static final WireEnums<ErrorCode> ERROR_CODES = new WireEnums<>(ErrorCode.NULL_VAL, ErrorCode::value);
+    public static final WireEnums<AdminStatus> ADMIN_STATUSES =
+            new WireEnums<>(AdminStatus.NULL_VAL, AdminStatus::value);
 
     private final List<E> constantsByValue;
 

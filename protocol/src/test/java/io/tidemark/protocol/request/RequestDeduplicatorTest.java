@@ -1,7 +1,8 @@
-package io.tidemark.protocol;
+package io.tidemark.protocol.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import java.util.ArrayList;

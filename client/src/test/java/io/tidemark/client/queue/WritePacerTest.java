@@ -1,4 +1,4 @@
-package io.tidemark.client.core;
+package io.tidemark.client.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

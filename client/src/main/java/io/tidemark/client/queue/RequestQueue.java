@@ -1,4 +1,4 @@
-package io.tidemark.client.core;
+package io.tidemark.client.queue;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.MassCancelDecoder;
@@ -27,7 +27,9 @@ import org.agrona.sbe.MessageEncoderFlyweight;
  * an unavailable engine does not block the orders behind it. A mass cancel or a mark is kept aside, because a new session gets its
  * result only for a retransmission.
  */
-final class RequestQueue {
+public final class RequestQueue {
+    public static final long QUEUE_FULL = -1;
+
     /** A slot holds one request, and in its last byte whether that is answered. */
     private static final int SLOT_LENGTH = Messages.HEADER_LENGTH + NewOrderEncoder.BLOCK_LENGTH + 1;
 
@@ -62,7 +64,7 @@ final class RequestQueue {
      */
     private long expectedId = Long.MAX_VALUE;
 
-    RequestQueue(long clientId, int maxCapacity) {
+    public RequestQueue(long clientId, int maxCapacity) {
         this.clientId = clientId;
         this.maxCapacity = maxCapacity;
         headId = clientId;
@@ -71,46 +73,46 @@ final class RequestQueue {
         tailId = clientId;
     }
 
-    long getClientId() {
+    public long getClientId() {
         return clientId;
     }
 
-    long getAppliedId() {
+    public long getAppliedId() {
         return appliedId;
     }
 
-    long getTailId() {
+    public long getTailId() {
         return tailId;
     }
 
-    long getSendId() {
+    public long getSendId() {
         return sendId;
     }
 
-    long getWrittenEndId() {
+    public long getWrittenEndId() {
         return writtenEndId;
     }
 
-    boolean hasUnsentRequests() {
+    public boolean hasUnsentRequests() {
         return sendId < tailId;
     }
 
-    /** Returns the id of the next request, or {@link ClientCore#QUEUE_FULL}. {@link #append} must follow an id. */
-    long reserveId() {
+    /** Returns the id of the next request, or {@link #QUEUE_FULL}. {@link #append} must follow an id. */
+    public long reserveId() {
         if (tailId - Math.min(headId, expectedId) == capacity) {
             if (capacity < maxCapacity) {
                 growSlots();
             } else if (headId < Math.min(appliedId, expectedId)) {
                 dropHead();
             } else {
-                return ClientCore.QUEUE_FULL;
+                return QUEUE_FULL;
             }
         }
         return tailId;
     }
 
     /** Adds the reserved request. The caller sets every field. */
-    <E extends MessageEncoderFlyweight> E append(E encoder) {
+    public <E extends MessageEncoderFlyweight> E append(E encoder) {
         slots.putByte(getFlagOffset(tailId), (byte) 0);
         return Messages.wrapEncoder(encoder, slots, getSlotOffset(tailId++));
     }
@@ -121,7 +123,7 @@ final class RequestQueue {
      *
      * @return whether such an order has been written to a connection
      */
-    boolean retractOrders(int member, IntPredicate isAccountSelected) {
+    public boolean retractOrders(int member, IntPredicate isAccountSelected) {
         var order = new NewOrderDecoder();
         var massCancel = new MassCancelDecoder();
         boolean isInTransit = false;
@@ -152,7 +154,7 @@ final class RequestQueue {
     }
 
     /** Returns whether {@code requestId} is one of this client's, and if so releases the request. */
-    boolean markAnswered(long requestId) {
+    public boolean markAnswered(long requestId) {
         if (requestId < clientId || requestId >= tailId) {
             return false;
         }
@@ -169,7 +171,7 @@ final class RequestQueue {
     }
 
     /** Refuses a new session that expects the first request, if the group may have applied that request and then evicted this client. */
-    void checkEvictionCount(long nextRequestId, long evictionCount) {
+    public void checkEvictionCount(long nextRequestId, long evictionCount) {
         if (writtenEndId <= clientId) {
             initialEvictionCount = evictionCount;
         } else if (nextRequestId == clientId && evictionCount > initialEvictionCount) {
@@ -179,7 +181,7 @@ final class RequestQueue {
     }
 
     /** Schedules every unanswered request for a new session, whose leader expects {@code nextRequestId}. */
-    void rewindTo(long nextRequestId) {
+    public void rewindTo(long nextRequestId) {
         if (nextRequestId < appliedId || nextRequestId > tailId) {
             throw new IllegalStateException("the group no longer knows client " + clientId + ": it expects request "
                     + nextRequestId + ", but has applied those below " + appliedId + "; connect a new client");
@@ -190,7 +192,7 @@ final class RequestQueue {
     }
 
     /** Encodes the next run of requests to send and returns its length, or 0 if there is none. */
-    int encodeBatch(UnsafeBuffer frame) {
+    public int encodeBatch(UnsafeBuffer frame) {
         Map.Entry<Long, byte[]> overflow = overflowById.isEmpty() ? null : overflowById.ceilingEntry(sendId);
         if (overflow != null) {
             Messages.wrapEncoder(batch, frame, 0).clientId(clientId).firstRequestId(overflow.getKey());

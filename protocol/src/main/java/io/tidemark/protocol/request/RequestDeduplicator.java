@@ -1,5 +1,6 @@
-package io.tidemark.protocol;
+package io.tidemark.protocol.request;
 
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.KeyedHash;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.base.UserIds;

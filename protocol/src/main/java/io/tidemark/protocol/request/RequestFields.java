@@ -1,4 +1,4 @@
-package io.tidemark.protocol;
+package io.tidemark.protocol.request;
 
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.MassCancelDecoder;

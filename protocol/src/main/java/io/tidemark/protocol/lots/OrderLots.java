@@ -1,4 +1,4 @@
-package io.tidemark.protocol;
+package io.tidemark.protocol.lots;
 
 import java.util.List;
 

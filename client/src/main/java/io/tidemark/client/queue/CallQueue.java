@@ -1,4 +1,4 @@
-package io.tidemark.client.core;
+package io.tidemark.client.queue;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.TransferEncoder;
@@ -13,7 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 
 /** The unanswered transfers and admin calls to one group. All are idempotent, so a new leader gets them all again. */
-final class CallQueue {
+public final class CallQueue {
     private final Map<Long, byte[]> unanswered = new LinkedHashMap<>();
     private final Queue<Long> unsentIds = new ArrayDeque<>();
     private final List<Long> deferredIds = new ArrayList<>();
@@ -21,14 +21,14 @@ final class CallQueue {
     private final int capacity;
 
     /** What a {@code TransferResult} repeats of its request. */
-    record TransferKey(TransferType type, int member, long transferId, long amount) {}
+    public record TransferKey(TransferType type, int member, long transferId, long amount) {}
 
-    CallQueue(int capacity) {
+    public CallQueue(int capacity) {
         this.capacity = capacity;
     }
 
     /** Returns false if the queue is full. */
-    boolean addCall(long callId, byte[] message) {
+    public boolean addCall(long callId, byte[] message) {
         if (unanswered.size() == capacity) {
             return false;
         }
@@ -37,7 +37,7 @@ final class CallQueue {
         return true;
     }
 
-    boolean addTransfer(long callId, TransferKey key) {
+    public boolean addTransfer(long callId, TransferKey key) {
         byte[] message = Messages.encode(
                 new TransferEncoder(),
                 transfer -> transfer.transferId(key.transferId())
@@ -51,39 +51,42 @@ final class CallQueue {
     }
 
     /** Returns whether the call was unanswered. */
-    boolean removeCall(long callId) {
+    public boolean removeCall(long callId) {
         unsentIds.remove(callId);
         return unanswered.remove(callId) != null;
     }
 
     /** Removes and returns the calls that a result answers: several if the same transfer was requested again. */
-    List<Long> removeTransfers(TransferKey key) {
+    public List<Long> removeTransfers(TransferKey key) {
         List<Long> callIds = Objects.requireNonNullElse(transferCallIds.remove(key), List.of());
         callIds.forEach(this::removeCall);
         return callIds;
     }
 
     /** The call is sent again after the next {@link #releaseDeferredCalls}. */
-    void deferCall(long callId) {
+    public void deferCall(long callId) {
         deferredIds.add(callId);
     }
 
-    void releaseDeferredCalls() {
+    public void releaseDeferredCalls() {
         if (!deferredIds.isEmpty()) {
             deferredIds.stream().filter(unanswered::containsKey).forEach(unsentIds::add);
             deferredIds.clear();
         }
     }
 
-    void rewindAll() {
+    public void rewindAll() {
         deferredIds.clear();
         unsentIds.clear();
         unsentIds.addAll(unanswered.keySet());
     }
 
-    void sendCalls(NodeConnection leader) {
-        while (!unsentIds.isEmpty() && leader.canSend()) {
-            leader.sendNow(Objects.requireNonNull(unanswered.get(unsentIds.remove())));
-        }
+    public boolean hasUnsentCalls() {
+        return !unsentIds.isEmpty();
+    }
+
+    /** Returns the message of the next call, which then counts as sent. */
+    public byte[] takeUnsentCall() {
+        return Objects.requireNonNull(unanswered.get(unsentIds.remove()));
     }
 }

@@ -1,4 +1,4 @@
-package io.tidemark.client.core;
+package io.tidemark.client.decode;
 
 import io.tidemark.protocol.admin.LimitUse;
 import io.tidemark.protocol.warning.WarningUpdate;

@@ -1,10 +1,11 @@
-package io.tidemark.client.core;
+package io.tidemark.client.queue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.core.ClientCore;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.RequestDeduplicator;
+import io.tidemark.protocol.request.RequestDeduplicator;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.MassCancelDecoder;

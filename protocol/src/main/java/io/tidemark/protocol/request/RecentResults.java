@@ -1,4 +1,4 @@
-package io.tidemark.protocol;
+package io.tidemark.protocol.request;
 
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;

@@ -1,0 +1,2 @@
+/** The unanswered requests of a client to one group, and when they are written. */
+package io.tidemark.client.queue;
