@@ -131,5 +131,6 @@
     <validValue name="MAX_ORDER_VALUE">56</validValue>
     <validValue name="RATE_LIMIT">57</validValue>
     <validValue name="SELF_MATCH">58</validValue>
+    <validValue name="ACCOUNT_MOVED" description="Cancels the orders of an account that changes its gateway. As a RequestResult, the request was not applied and belongs to the account's next gateway. A session of schema version 4 or below receives CANCEL_REQUESTED and UNKNOWN_ACCOUNT">65</validValue>
   </enum>
 </types>

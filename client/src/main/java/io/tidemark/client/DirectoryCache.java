@@ -11,6 +11,7 @@ import io.tidemark.protocol.net.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -53,6 +54,10 @@ final class DirectoryCache {
     /** Takes over the addresses of {@code reloaded}, and whatever it adds. */
     synchronized void addDirectory(Directory reloaded) {
         directory = directory.withNamesOf(reloaded).withNewerContracts(reloaded).withNodes(reloaded.getNodes());
+    }
+
+    synchronized void addAccounts(Collection<Directory.Account> accounts) {
+        directory = directory.withAccounts(accounts);
     }
 
     /** Loads the contracts from a replica of shard 0 that has reached {@code minVersion}. It applies every change before any other group. */

@@ -205,6 +205,8 @@ public final class RecentDecisions {
                     .toList();
         } else if (command instanceof Command.SetGroup change) {
             return List.of("group of account " + change.account());
+        } else if (command instanceof Command.MoveAccount move) {
+            return List.of("gateway of account " + move.account());
         } else if (command instanceof Command.HedgeCommand change) {
             return List.of(HedgeUpdates.describeSetting(change));
         } else if (command instanceof Command.SetAccountLimits limits) {

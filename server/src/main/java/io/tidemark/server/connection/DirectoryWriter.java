@@ -75,6 +75,8 @@ record DirectoryWriter(
                     .account(account)
                     .member(referenceData.getAccountMember(account))
                     .gateway(referenceData.getAccountGateway(account))
+                    .moveCount(referenceData.getMoveCount(account))
+                    .firstSequence(referenceData.getFirstSequence(account))
                     .name(referenceData.getAccountName(account));
         }
     }

@@ -34,7 +34,8 @@ class TrailFileTest {
     private static final long CLUSTER_ID = 7;
     private static final LocalDate DATE = LocalDate.of(2027, 1, 10);
     private static final long TIME_US = TimeUnit.DAYS.toMicros(DATE.toEpochDay());
-    private static final Directory.Account ACCOUNT = new Directory.Account(0, "A1", new Directory.Member(0, "ACME"), 2);
+    private static final Directory.Account ACCOUNT =
+            new Directory.Account(0, "A1", new Directory.Member(0, "ACME"), 2, 0, 1);
     private static final int PART = TrailLayout.getPart("A1");
     private static final List<Directory.Contract> CONTRACTS =
             List.of(new Directory.Contract(0, "ESH7", 0, 1, 0, 0, ContractStatus.OPEN));

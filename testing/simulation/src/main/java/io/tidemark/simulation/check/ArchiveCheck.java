@@ -153,7 +153,7 @@ public final class ArchiveCheck {
     private List<String> listExpiryRows() {
         ReferenceData data = exchange.getReferenceData();
         PositionStore positions = exchange.getOpeningBooks().createPositionStore(account -> true);
-        exchange.getEvents().stream()
+        exchange.listEventsInSequence().stream()
                 .filter(event -> event.type() == HistoryType.FILLED)
                 .forEach(fill -> fill.applyFill(positions, data));
         List<String> rows = new ArrayList<>();
