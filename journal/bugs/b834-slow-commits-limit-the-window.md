@@ -15,9 +15,9 @@ At full size the host's disk had periods of 3 to 25 s with syncs of 30 to 50 ms,
 
 ## Two causes
 
-1. **The window ignored the commit time.** It is now what the gateway applies in 20 ms and two commits (`WindowEstimator`).
+1. **The window ignored the commit time.** It is now what the gateway applies in 20 ms and four commits (`WindowEstimator`).
 2. **A leader applied 8 KiB in each iteration of its loop,** which is 15,000 orders/s if an iteration waits 22 ms. The large window of the table only hid that backlog in the log.
-   A leader now applies half of its backlog, from 8 to 64 KiB.
+   A leader now applies half of its backlog, from 8 to 32 KiB.
 
 A long commit and a full queue look the same to one connection, so the window needs a bound, which is also the wait of a cancel in an overload.
 
@@ -25,10 +25,20 @@ A long commit and a full queue look the same to one connection, so the window ne
 |---|---|---|
 | 150 ms | Fails | 273 |
 | 100 ms, lifted while the rate is below 3/4 of its usual value | 21,344 rejected; 0 with the second fix | 256 |
-| **80 ms, lifted likewise** | 0 with the second fix | Under 250 |
+| 80 ms, lifted likewise | 0 with the second fix | Under 250, but over it in 7 of 22 further runs with an overloaded disk |
+| 50 ms, lifted likewise | | Over 250 in 6 of 24 such runs, also without the lifting |
+| **40 ms, lifted likewise** | 0 | Over 250 in none of 40 |
 
-More load cannot lower the rate, so an overload never lifts the bound. A loss of capacity does, and its cancels then wait up to 0.5 s for a few seconds.
+The earlier window held about 44 ms, because its average was up to a quarter too low.
+
+More load cannot lower the rate, so an overload never lifts the bound. A disk that loses bandwidth does, and cancels then wait up to 0.6 s for a few seconds.
 With commits of 200 ms a catch-up looks like such a loss, and the rate oscillates below the demand; 150 ms holds for any duration.
+
+## B962: a lack of CPU time lifted the bound
+
+The first fix (b133e22b) sized the window by a request's whole latency, which includes the wait for its apply. When a restarted node slowed the survivors' gateway loops at full size, the rate fell, the bound was lifted,
+and those loops kept a queue of 0.5 s: the gateways' `commit` stage had a p99 of 500 ms, with syncs of 3 ms. The engines' confirmations waited in that queue, so margin was not released, and 600,000 parked orders were cancelled.
+The window now follows the log's own commit time, which a backlog of applies hardly changes. `WindowEstimatorTest.lackOfCpuTimeLiftsNoBound` shows it.
 
 Not built: the least recent latency as the commit time, as in BBR. On a shared disk it includes the other gateways' queues, so all windows would grow together.
 

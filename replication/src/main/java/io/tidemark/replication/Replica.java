@@ -276,6 +276,11 @@ public final class Replica<S extends StateMachine> implements Network.Listener {
         return log.openCommittedRecords();
     }
 
+    /** See {@link ReplicatedLog#getCommitLatencyNs}. */
+    public long getCommitLatencyNs() {
+        return log.getCommitLatencyNs();
+    }
+
     public long getAppliedIndex() {
         return appliedIndex;
     }

@@ -91,6 +91,9 @@ public interface ReplicatedLog extends Network.Listener {
     /** Returns whether this replica leads, and has measured that a network hop outlasts a sync. */
     boolean isNetworkSlow();
 
+    /** Returns a leader's smoothed time from an append to its commit, or 0. */
+    long getCommitLatencyNs();
+
     long getCommitIndex();
 
     /** Opens a reader for a backup or a standby. It needs no closing. */

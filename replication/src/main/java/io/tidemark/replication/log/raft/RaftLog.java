@@ -226,6 +226,11 @@ public final class RaftLog implements ReplicatedLog {
     }
 
     @Override
+    public long getCommitLatencyNs() {
+        return leader == null ? 0 : leader.getCommitLatencyNs();
+    }
+
+    @Override
     public long getCommitIndex() {
         return context.getCommitIndex();
     }

@@ -138,7 +138,9 @@ public final class AdmissionControl {
 
         long computeWindow(WindowEstimator estimator) {
             int base = computeBaseWindow(maxWindow / Math.max(1, activeMemberCount));
-            return Math.min(divideAmongConnections(maxWindow), divideAmongConnections(base) + estimator.getSize());
+            return Math.min(
+                    divideAmongConnections(maxWindow),
+                    divideAmongConnections(base) + estimator.computeSize(replica.getCommitLatencyNs()));
         }
 
         void recordAdmission(int requestCount, long nowNs) {

@@ -5,19 +5,22 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 /**
  * Sizes a connection's window, without its base, from the requests that the gateway has recently applied for it.
  *
- * <p>The window holds twice the requests that are usually in flight, so that slow commits limit no rate. It holds little more, because
- * the requests that enter the log during a stall are applied at once, and such a burst exhausts the slices.
+ * <p>The window holds the requests of a few commits, so that slow commits limit no rate. It holds little more, because the requests that
+ * enter the log during a stall are applied at once, and the engines' confirmations wait behind them. Both exhaust the slices.
  *
- * <p>In an overload that rule would lengthen the queue without an end, so the window holds at most {@link #QUEUE_DELAY_NS} of requests.
- * That bound is lifted when the rate falls below its usual value, because more load cannot cause that. It returns once the latency is
- * short again, or has grown with the window, which shows that the capacity has fallen. See {@code journal/flow-control.md}.
+ * <p>On an overloaded disk the commits would grow with the window, so it holds at most {@link #QUEUE_DELAY_NS} of requests. That bound is
+ * lifted when the rate falls below its usual value, because more load cannot cause that. It returns once the latency is short again, or
+ * has grown with the window, which shows that the capacity has fallen. See {@code journal/bugs/b834-slow-commits-limit-the-window.md}.
  */
 public final class WindowEstimator {
     /** Covers the round trip to the client, and the variation of the rate. */
     private static final long SLACK_NS = MILLISECONDS.toNanos(20);
 
-    /** The wait of a cancel behind a full window. */
-    private static final long QUEUE_DELAY_NS = MILLISECONDS.toNanos(80);
+    /** A request also waits for its entry and for its apply, and a backlog needs a higher rate to drain. */
+    private static final int COMMIT_COUNT = 4;
+
+    /** The longest wait of a cancel behind a full window. */
+    private static final long QUEUE_DELAY_NS = MILLISECONDS.toNanos(40);
 
     /** A latency from this value on counts as a queue, whatever its cause is. */
     private static final long MAX_LATENCY_NS = MILLISECONDS.toNanos(250);
@@ -32,15 +35,19 @@ public final class WindowEstimator {
     private double recentRate;
     private double usualRate;
 
+    // The part of each average that the connection's lifetime has filled so far.
+    private double recentWeight;
+    private double usualWeight;
+
     private double meanInFlightCount;
+    private double initialSize;
     private boolean isSlowedDown;
     private boolean hasProgress;
     private long progressTimeNs;
 
-    /** {@code initialSize} holds until the first progress, however late that is. */
+    /** {@code initialSize} is added to the size, and decays from the first progress on, however late that is. */
     public WindowEstimator(long initialSize) {
-        recentRate = (double) initialSize / QUEUE_DELAY_NS;
-        meanInFlightCount = initialSize / 2.0;
+        this.initialSize = (double) initialSize;
     }
 
     /** Notes {@code requestCount} requests that were applied {@code latencyNs} after their submission. */
@@ -51,14 +58,21 @@ public final class WindowEstimator {
         recentRate = updateAverage(recentRate, requestCount, elapsedNs, RECENT_NS);
         usualRate = updateAverage(usualRate, requestCount, elapsedNs, USUAL_NS);
         meanInFlightCount = updateAverage(meanInFlightCount, requestCount * latencyNs, elapsedNs, RECENT_NS);
+        initialSize = updateAverage(initialSize, 0, elapsedNs, RECENT_NS);
         double meanLatencyNs = meanInFlightCount / recentRate;
-        isSlowedDown = recentRate < SLOWDOWN_RATIO * usualRate
+        recentWeight = updateAverage(recentWeight, elapsedNs, elapsedNs, RECENT_NS);
+        usualWeight = updateAverage(usualWeight, elapsedNs, elapsedNs, USUAL_NS);
+        isSlowedDown = recentRate * usualWeight < SLOWDOWN_RATIO * usualRate * recentWeight
                 || (isSlowedDown && 2 * meanLatencyNs > QUEUE_DELAY_NS && meanLatencyNs < MAX_LATENCY_NS);
     }
 
-    public long getSize() {
+    /** {@code commitLatencyNs} excludes the wait for an apply, so the window stays short while the gateway lacks CPU time. */
+    public long computeSize(long commitLatencyNs) {
         long maxDelayNs = isSlowedDown ? 2 * MAX_LATENCY_NS : QUEUE_DELAY_NS;
-        return Math.round(Math.min(recentRate * SLACK_NS + 2 * meanInFlightCount, recentRate * maxDelayNs));
+        double size = recentRate * Math.min(SLACK_NS + COMMIT_COUNT * commitLatencyNs, maxDelayNs);
+        // The rate lags behind a sudden loss of capacity, so the window also grows no faster than the requests in
+        // flight.
+        return Math.round(initialSize + Math.min(size, recentRate * SLACK_NS + 2 * meanInFlightCount));
     }
 
     /** Returns the moving {@code average} of an amount per nanosecond, after {@code amount} in {@code elapsedNs}. */

@@ -244,7 +244,8 @@ class AdmissionControlTest {
         client.skipOrderIds(1);
         client.sendOrders(ALPHA_ACCOUNT, 32);
 
-        assertThat(client.awaitFrame(new OrderWindowDecoder()).endRequestId()).isEqualTo(endRequestId + 32 + 13);
+        assertThat(client.awaitFrame(new OrderWindowDecoder()).endRequestId())
+                .isEqualTo(endRequestId + 32 + 32 * 40 / 200);
         assertThat(alpha.receivedFrames)
                 .noneMatch(frame -> Messages.getTemplateId(frame, 0) == OrderWindowDecoder.TEMPLATE_ID);
     }

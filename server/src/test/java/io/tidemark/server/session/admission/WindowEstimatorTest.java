@@ -20,6 +20,10 @@ class WindowEstimatorTest {
     private long waitingCount;
     private long maxWaitingCount;
     private long maxLatencyMs;
+    private long lastLatencyMs;
+
+    /** Whether the queue counts toward the commit time. */
+    private boolean isDiskTheLimit = true;
 
     WindowEstimatorTest() {
         runTraffic(5_000, USUAL_COUNT_PER_MS, /* commitMs= */ 3, /* capacityPerMs= */ 100);
@@ -54,11 +58,22 @@ class WindowEstimatorTest {
         assertThat(maxLatencyMs).isLessThan(120);
     }
 
+    /** B962. */
+    @ParameterizedTest
+    @ValueSource(ints = {15, 30, 50})
+    void lackOfCpuTimeLiftsNoBound(int capacityPerMs) {
+        isDiskTheLimit = false;
+
+        runTraffic(5_000, USUAL_COUNT_PER_MS, 3, capacityPerMs);
+
+        assertThat(maxLatencyMs).isLessThanOrEqualTo((BASE + 33L * USUAL_COUNT_PER_MS) / capacityPerMs);
+    }
+
     @Test
     void stallAdmitsOnlyAFewCommitsOfRequests() {
         runTraffic(250, USUAL_COUNT_PER_MS, 3, /* capacityPerMs= */ 0);
 
-        assertThat(submitTimesMs).hasSizeLessThan(BASE + 30 * USUAL_COUNT_PER_MS);
+        assertThat(submitTimesMs).hasSizeLessThan(BASE + 33 * USUAL_COUNT_PER_MS);
     }
 
     private void runTraffic(int durationMs, int offeredCountPerMs, int commitMs, int capacityPerMs) {
@@ -68,11 +83,18 @@ class WindowEstimatorTest {
                     count < capacityPerMs && !submitTimesMs.isEmpty() && nowMs - submitTimesMs.element() >= commitMs;
                     count++) {
                 long latencyMs = nowMs - submitTimesMs.remove();
+                lastLatencyMs = latencyMs;
                 maxLatencyMs = Math.max(maxLatencyMs, latencyMs);
                 estimator.recordAppliedRequests(1, MILLISECONDS.toNanos(latencyMs), MILLISECONDS.toNanos(nowMs));
             }
             waitingCount += offeredCountPerMs;
-            for (; waitingCount > 0 && submitTimesMs.size() < BASE + estimator.getSize(); waitingCount--) {
+            for (;
+                    waitingCount > 0
+                            && submitTimesMs.size()
+                                    < BASE
+                                            + estimator.computeSize(MILLISECONDS.toNanos(
+                                                    isDiskTheLimit ? Math.max(commitMs, lastLatencyMs) : commitMs));
+                    waitingCount--) {
                 submitTimesMs.add(nowMs);
             }
             maxWaitingCount = Math.max(maxWaitingCount, waitingCount);

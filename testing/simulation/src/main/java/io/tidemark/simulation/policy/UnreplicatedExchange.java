@@ -133,7 +133,8 @@ final class UnreplicatedExchange {
 
         /** Moves the waiting commands to the inputs, within the window. */
         void admitCommands() {
-            long windowSize = AdmissionControl.computeBaseWindow(MAX_WINDOW) + estimator.getSize();
+            long windowSize = AdmissionControl.computeBaseWindow(MAX_WINDOW)
+                    + estimator.computeSize(commitTimes.median().toNanos());
             if (nowNs >= outageEndNs) {
                 window.setEndRequestId(CLIENT_ID + appliedCount + windowSize);
             }

@@ -78,6 +78,10 @@ public final class Leader {
         return pipeline.isNetworkSlow();
     }
 
+    public long getCommitLatencyNs() {
+        return pipeline.getCommitLatencyNs();
+    }
+
     public long getPreviousTermStartNs() {
         return previousTermStartNs;
     }

@@ -45,6 +45,10 @@ final class Pipeline {
         return firstIndex;
     }
 
+    long getCommitLatencyNs() {
+        return timer.getMeanLatencyNs();
+    }
+
     long getLastAppendTimeNs() {
         return lastAppendNs;
     }

@@ -17,6 +17,8 @@ public final class Applier {
     /** Under 1 ms of work. With less, the other replicas of the loop would leave a busy leader too little time to catch up. */
     private static final int MIN_LEADER_BYTES_PER_POLL = 8 << 10;
 
+    private static final int MAX_LEADER_BYTES_PER_POLL = 32 << 10;
+
     /** A few milliseconds of work, for which a failover or a query may have to wait. */
     private static final int MAX_BYTES_PER_BATCH = 64 << 10;
 
@@ -151,7 +153,7 @@ public final class Applier {
     private int computeLeaderBytesPerPoll() {
         long backlogBytes =
                 context.log.countBytesAfter(appliedIndex) - context.log.countBytesAfter(context.getCommitIndex());
-        return (int) Math.min(MAX_BYTES_PER_BATCH, Math.max(MIN_LEADER_BYTES_PER_POLL, backlogBytes / 2));
+        return (int) Math.min(MAX_LEADER_BYTES_PER_POLL, Math.max(MIN_LEADER_BYTES_PER_POLL, backlogBytes / 2));
     }
 
     private void saveSnapshot() {
