@@ -22,6 +22,8 @@
     <field name="side" id="6" type="Side"/>
     <field name="effect" id="7" type="Effect"/>
     <field name="timeInForce" id="8" type="TimeInForce"/>
+    <field name="selfMatchId" id="9" type="int32" sinceVersion="5" description="Unless 0 or null, it is positive, and the order never trades with one of its member that has the same id"/>
+    <field name="selfMatchAction" id="10" type="SelfMatchAction" sinceVersion="5" description="Which order is cancelled instead, if this one is the incoming one"/>
   </sbe:message>
 
   <!-- A request to a gateway. -->

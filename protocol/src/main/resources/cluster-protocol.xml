@@ -21,6 +21,7 @@
     <field name="refusal" id="12" type="Reason" sinceVersion="2" description="Unless NONE, the order has no funds, and ends for this reason or for a limit that it exceeds"/>
     <field name="cancelOnDisconnect" id="13" type="Flag" sinceVersion="2"/>
     <field name="reservableRequestId" id="14" type="int64" sinceVersion="3" description="If a LotsReserved would accept the order, the id of its request. For an order of the desk, its negative id. Otherwise 0"/>
+    <field name="selfMatchKey" id="20" type="int32" sinceVersion="5" description="As in SelfMatchKeys"/>
   </sbe:message>
 
   <!-- Gateway to engine. Ignored if the order has ended, because its final report is already in the channel. -->
@@ -389,6 +390,12 @@
   <sbe:message name="UserUpdate" id="640" sinceVersion="5" description="Adds or replaces a user">
     <field name="isNew" id="1" type="Flag"/>
     <data name="user" id="2" type="Bytes" description="A User in its binary form"/>
+  </sbe:message>
+
+  <sbe:message name="ProtectionUpdate" id="811" sinceVersion="5" description="Only shard 0 and the gateways apply it">
+    <field name="maximum" id="1" type="int64" description="The largest int64 removes it"/>
+    <field name="subject" id="2" type="int32" description="The index of the product, or of the member for a rate limit"/>
+    <field name="kind" id="3" type="uint8" description="The ordinal of an OrderProtections.Kind"/>
   </sbe:message>
 
   <sbe:message name="AccountLimitUpdate" id="810" sinceVersion="5" description="Replaces all limits of some accounts. Only shard 0 and their gateway apply it">

@@ -33,6 +33,10 @@
     <validValue name="DAY">0</validValue>
     <validValue name="IOC">1</validValue>
   </enum>
+  <enum name="SelfMatchAction" encodingType="uint8">
+    <validValue name="CANCEL_RESTING">0</validValue>
+    <validValue name="CANCEL_INCOMING">1</validValue>
+  </enum>
   <enum name="EventType" encodingType="uint8">
     <validValue name="ACCEPTED">0</validValue>
     <validValue name="REJECTED">1</validValue>

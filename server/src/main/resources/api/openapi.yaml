@@ -424,6 +424,141 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /protections:
+    get:
+      operationId: listProtections
+      summary: The price bands, maximum order values and rate limits
+      tags: [read_only]
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/ProtectionPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/protections:
+    get:
+      operationId: listMemberProtections
+      summary: The price bands and maximum order values, and the member's rate limit
+      tags: [member]
+      parameters:
+        - $ref: '#/components/parameters/member'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/ProtectionPage' } }
+        default: { $ref: '#/components/responses/Error' }
+  /products/{product}/price-band:
+    put:
+      operationId: setPriceBand
+      summary: Set a product's price band around the mark
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ticks]
+              properties:
+                ticks: { type: integer, format: int64 }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+    delete:
+      operationId: removePriceBand
+      summary: Remove a product's price band around the mark
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /products/{product}/max-order-value:
+    put:
+      operationId: setMaxOrderValue
+      summary: Set a product's maximum order value
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [value]
+              properties:
+                value: { $ref: '#/components/schemas/Money' }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+    delete:
+      operationId: removeMaxOrderValue
+      summary: Remove a product's maximum order value
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/rate-limit:
+    put:
+      operationId: setRateLimit
+      summary: Set a member's rate limit at each gateway
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests_per_second]
+              properties:
+                requests_per_second: { type: integer, format: int64 }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+    delete:
+      operationId: removeRateLimit
+      summary: Remove a member's rate limit at each gateway
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/member'
+        - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/ledgerTime'
+        - $ref: '#/components/parameters/decisionOrder'
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
   /members/{member}/users:
     get:
       operationId: listMemberUsers
@@ -1191,6 +1326,7 @@ components:
         max_long: { type: integer, format: int64, description: 'Weighted lots of a product, held or ordered' }
         max_short: { type: integer, format: int64 }
         close_only: { type: boolean }
+        self_match_id: { type: integer, description: Replaces the self-match id of the account's later orders }
         products: { type: array, items: { $ref: '#/components/schemas/Name' }, description: The only products in which the account may open }
     AccountLimitUpdates:
       type: object
@@ -1207,9 +1343,9 @@ components:
             required: [account]
             properties:
               account: { $ref: '#/components/schemas/Name' }
-              product: { type: string, description: 'Omit it for each product without a value of its own. It has no effect on `credit` and `products`' }
+              product: { type: string, description: 'Omit it for each product without a value of its own. It has no effect on `credit`, `self_match_id` and `products`' }
               set: { $ref: '#/components/schemas/AccountLimitValues' }
-              remove: { type: array, items: { type: string, enum: [credit, max_order_quantity, max_order_value, max_long, max_short, close_only, products] } }
+              remove: { type: array, items: { type: string, enum: [credit, max_order_quantity, max_order_value, max_long, max_short, close_only, self_match_id, products] } }
     AccountLimitPage:
       type: object
       additionalProperties: false
@@ -1227,6 +1363,24 @@ components:
               owner: { type: [string, 'null'], description: "The member for its own limits, and null for the exchange's" }
               product: { type: [string, 'null'] }
               limits: { $ref: '#/components/schemas/AccountLimitValues' }
+        next_cursor: { type: [string, 'null'] }
+    ProtectionPage:
+      type: object
+      additionalProperties: false
+      required: [rows, next_cursor]
+      properties:
+        rows:
+          type: array
+          items:
+            description: Of a product or of a member. An absent value is not set.
+            type: object
+            additionalProperties: false
+            properties:
+              product: { $ref: '#/components/schemas/Name' }
+              price_band_ticks: { type: integer, format: int64 }
+              max_order_value: { $ref: '#/components/schemas/Money' }
+              member: { $ref: '#/components/schemas/Name' }
+              requests_per_second: { type: integer, format: int64 }
         next_cursor: { type: [string, 'null'] }
     UserPage:
       type: object

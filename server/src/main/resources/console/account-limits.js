@@ -1,4 +1,4 @@
-// The panel that lists a member's account limits, and the form that changes them.
+// The panel that lists a member's account limits, and the forms that change them and the order protections.
 
 import { getJson } from './api.js';
 import { createElement, findElement, renderTable } from './dom.js';
@@ -21,6 +21,7 @@ const LIMITS = {
   max_long: ['Maximum long', LOTS, Number, formatCount],
   max_short: ['Maximum short', LOTS, Number, formatCount],
   close_only: ['Close only', ['', 'yes', 'no', REMOVAL], (text) => text === 'yes', (isSet) => (isSet ? 'yes' : 'no')],
+  self_match_id: ['Self-match id', LOTS, Number, String],
 };
 
 const describeLimits = ({ limits }) => Object.entries(LIMITS)
@@ -54,6 +55,21 @@ export function createLimitForm(member) {
     },
   };
 }
+
+const createProtectionForm = (subject, subjectLabel, resource, field, label, properties, parseValue) => ({
+  fields: [[subject, subjectLabel], [field, `${label}, or ${REMOVAL}`, { pattern: properties.pattern }]],
+  createRequest: (texts) => {
+    const path = `${subject}s/${encodeURIComponent(texts[subject])}/${resource}`;
+    return texts[field] === REMOVAL ? ['DELETE', path, {}] : ['PUT', path, { [field]: parseValue(texts[field]) }];
+  },
+});
+
+/** For an operator. */
+export const PROTECTION_FORMS = {
+  'Set a price band': createProtectionForm('product', 'Product', 'price-band', 'ticks', 'Ticks from the mark', LOTS, Number),
+  'Set a maximum order value': createProtectionForm('product', 'Product', 'max-order-value', 'value', 'Amount', MONEY, String),
+  'Set a rate limit': createProtectionForm('member', 'Member', 'rate-limit', 'requests_per_second', 'Requests a second', LOTS, Number),
+};
 
 export function startAccountLimitPanel(member) {
   startPolling('account-limits', (call) => getJson(getPath(member), call), ({ rows, next_cursor }) => {

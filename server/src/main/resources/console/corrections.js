@@ -1,6 +1,6 @@
 // The dialog in which a user fills in a correction or a limit, reviews it and sends it.
 
-import { createLimitForm } from './account-limits.js';
+import { PROTECTION_FORMS, createLimitForm } from './account-limits.js';
 import { ApiError, getLedgerTime, sendChange } from './api.js';
 import { CONFIRM_DELAY_MS, RESPONSE_TIMEOUT_MS, generateKey } from './confirmation.js';
 import { createElement, findElement, setText } from './dom.js';
@@ -57,8 +57,8 @@ const getCorrection = () => forms[findElement('#correction-kind').value];
 
 /** A risk user of `member` has only the form of the limits. */
 export function startCorrectionDialog(member) {
-  forms = { ...(!member && CORRECTIONS), ...createLimitForm(member) };
-  setText('#correction-title', member ? 'Account limits' : 'Correction');
+  forms = member ? createLimitForm(member) : { ...CORRECTIONS, ...createLimitForm(null), ...PROTECTION_FORMS };
+  setText('#correction-title', member ? 'Account limits' : 'Correction or limit');
   findElement('#correction-kind').append(...Object.keys(forms).map((name) => createElement('option', '', name)));
   findElement('#correction-kind').addEventListener('change', renderFields);
   findElement(member ? '#account-limits button' : '#correction-open').addEventListener('click', () => findElement('#correction').showModal());

@@ -68,7 +68,9 @@ public final class MemberClient implements AutoCloseable {
                         order.effect(),
                         order.quantity(),
                         price,
-                        order.timeInForce()));
+                        order.timeInForce(),
+                        order.selfMatchId(),
+                        order.selfMatchAction()));
     }
 
     public CompletableFuture<OrderEvent> cancelOrder(String accountName, long orderId) {

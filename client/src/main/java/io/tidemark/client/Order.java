@@ -2,6 +2,7 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Effect;
+import io.tidemark.protocol.wire.SelfMatchAction;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import java.math.BigDecimal;
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param orderId positive, and increasing for each account within a trading day
  * @param price null for a market order
+ * @param selfMatchId unless it is 0, the order never trades with one of its member that has the same id
+ * @param selfMatchAction which of two such orders is cancelled, if this is the incoming one
  */
 public record Order(
         String account,
@@ -22,11 +25,30 @@ public record Order(
         long quantity,
         @Nullable BigDecimal price,
         Effect effect,
-        TimeInForce timeInForce) {
+        TimeInForce timeInForce,
+        int selfMatchId,
+        SelfMatchAction selfMatchAction) {
     public Order {
+        if (selfMatchId < 0 || selfMatchAction.equals(SelfMatchAction.NULL_VAL)) {
+            throw new InvalidInputException(
+                    "selfMatchId " + selfMatchId + " must not be negative, and selfMatchAction must not be NULL_VAL");
+        }
         if (side.equals(Side.NULL_VAL) || effect.equals(Effect.NULL_VAL) || timeInForce.equals(TimeInForce.NULL_VAL)) {
             throw new InvalidInputException("side, effect and timeInForce must not be NULL_VAL");
         }
+    }
+
+    /** Creates an order without self-match prevention. */
+    public Order(
+            String account,
+            long orderId,
+            String contract,
+            Side side,
+            long quantity,
+            @Nullable BigDecimal price,
+            Effect effect,
+            TimeInForce timeInForce) {
+        this(account, orderId, contract, side, quantity, price, effect, timeInForce, 0, SelfMatchAction.CANCEL_RESTING);
     }
 
     /** Creates a day order that closes a position if that covers {@code quantity}, and opens one otherwise. */
@@ -49,10 +71,34 @@ public record Order(
     }
 
     public Order withEffect(Effect newEffect) {
-        return new Order(account, orderId, contract, side, quantity, price, newEffect, timeInForce);
+        return new Order(
+                account,
+                orderId,
+                contract,
+                side,
+                quantity,
+                price,
+                newEffect,
+                timeInForce,
+                selfMatchId,
+                selfMatchAction);
     }
 
     public Order withTimeInForce(TimeInForce newTimeInForce) {
-        return new Order(account, orderId, contract, side, quantity, price, effect, newTimeInForce);
+        return new Order(
+                account,
+                orderId,
+                contract,
+                side,
+                quantity,
+                price,
+                effect,
+                newTimeInForce,
+                selfMatchId,
+                selfMatchAction);
+    }
+
+    public Order withSelfMatchPrevention(int id, SelfMatchAction action) {
+        return new Order(account, orderId, contract, side, quantity, price, effect, timeInForce, id, action);
     }
 }

@@ -3,6 +3,7 @@ package io.tidemark.control;
 import static io.tidemark.reference.model.Bounds.formatName;
 
 import io.tidemark.control.limits.AccountLimitDescriptions;
+import io.tidemark.control.limits.ProtectionChange;
 import io.tidemark.control.user.UserDescriptions;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
@@ -84,6 +85,8 @@ public final class CommandDescriptions {
             return "Replace the token of member " + formatName(token.member());
         } else if (command instanceof Command.AddAccounts addition) {
             return describeAccounts(addition.accounts());
+        } else if (command instanceof Command.ProtectionCommand protection) {
+            return ProtectionChange.fromCommand(protection).describeChange();
         } else if (command instanceof Command.SetAccountLimits limits) {
             return AccountLimitDescriptions.describeCommand(limits);
         } else if (command instanceof Command.SetCloseExemption exemption) {

@@ -1,6 +1,7 @@
 package io.tidemark.control;
 
 import io.tidemark.control.limits.AccountLimitPlanner;
+import io.tidemark.control.limits.ProtectionChange;
 import io.tidemark.control.user.KillSwitchPlanner;
 import io.tidemark.control.user.UserPlanner;
 import io.tidemark.protocol.GroupLayout;
@@ -97,6 +98,9 @@ public final class CommandPlanner {
             return planAccounts(addition.accounts());
         } else if (command instanceof Command.SetGroup change) {
             return planRegrouping(change);
+        } else if (command instanceof Command.ProtectionCommand protection) {
+            byte[] message = ProtectionChange.fromCommand(protection).encodeMessage(settings.getReferenceData());
+            return new ChangePlan(ChangePlan.Kind.SETTING, List.of(message), List.of(selectGroups(Role.GATEWAY)));
         } else if (command instanceof Command.SetAccountLimits limits) {
             var planner = new AccountLimitPlanner(settings, limits);
             return new ChangePlan(ChangePlan.Kind.SETTING, planner.encodeMessages(), List.of(planner.getGateways()));

@@ -1,6 +1,7 @@
 package io.tidemark.control;
 
 import io.tidemark.control.limits.AccountLimitDescriptions;
+import io.tidemark.control.limits.ProtectionChange;
 import io.tidemark.control.user.UserDescriptions;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.admin.Command;
@@ -207,6 +208,8 @@ public final class RecentDecisions {
             return List.of("group of account " + change.account());
         } else if (command instanceof Command.HedgeCommand change) {
             return List.of(HedgeUpdates.describeSetting(change));
+        } else if (command instanceof Command.ProtectionCommand protection) {
+            return List.of(ProtectionChange.fromCommand(protection).describeSetting());
         } else if (command instanceof Command.SetAccountLimits limits) {
             return AccountLimitDescriptions.listSettings(limits);
         } else if (command instanceof Command.SetMemberToken token) {

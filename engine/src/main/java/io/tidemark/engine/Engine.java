@@ -45,6 +45,7 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.AllocationDecoder;
@@ -239,6 +240,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     /** Returns the {@linkplain DeskOrderIds#getKind(long) kind} of a live order. */
     public Reason getOrderKind(int gateway, long orderKey) {
         return deskOrders.getKind(Objects.requireNonNull(orders.findOrder(gateway, orderKey)));
+    }
+
+    public boolean hasOrder(int gateway, long orderKey) {
+        return orders.findOrder(gateway, orderKey) != null;
     }
 
     public List<LotReservation> listReservations() {
@@ -561,6 +566,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         order.setEpoch(message.epoch());
         order.setAccount(message.account());
         order.setContract(message.contract());
+        order.setSelfMatchKey(SelfMatchKeys.readKey(message));
         order.setQuantity(message.quantity());
         order.setFilledQuantity(0);
         boolean isFromFirstRelease = message.gatewayQuantity() == PlaceOrderDecoder.gatewayQuantityNullValue();

@@ -35,6 +35,7 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.limits.AccountLimitStore;
+import io.tidemark.reference.limits.OrderProtections;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.InputCursor;
@@ -174,6 +175,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
     /** Returns the limits of this gateway's accounts, for reads only. */
     public AccountLimitStore getAccountLimits() {
         return core.settings.getAccountLimits();
+    }
+
+    /** Returns the protections, for reads only. */
+    public OrderProtections getProtections() {
+        return core.settings.getProtections();
     }
 
     public int getEpoch() {

@@ -51,6 +51,7 @@ final class GatewaySnapshot {
         path.shedder.writeSnapshot(output);
         core.relayedCancels.writeSnapshot(output);
         cancels.oversizedOrders.writeSnapshot(output);
+        path.rateLimits.writeSnapshot(output);
         cancels.limitCancels.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
     }
@@ -88,6 +89,7 @@ final class GatewaySnapshot {
         path.shedder.readSnapshot(input);
         core.relayedCancels.readSnapshot(input);
         cancels.oversizedOrders.readSnapshot(input);
+        path.rateLimits.readSnapshot(input);
         cancels.limitCancels.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
     }

@@ -20,6 +20,7 @@ import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.PartyType;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
+import io.tidemark.protocol.wire.ProtectionUpdateDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
@@ -67,6 +68,8 @@ final class OperatorChanges {
             case AccountLimitUpdateDecoder.TEMPLATE_ID ->
                 cancels.limitCancels.onNewLimits(
                         core.settings.getAccountLimits().applyUpdate(buffer, offset));
+            case ProtectionUpdateDecoder.TEMPLATE_ID ->
+                core.settings.getProtections().applyUpdate(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);
                 closes.reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);

@@ -10,6 +10,8 @@ import io.tidemark.gateway.check.LoadShedder;
 import io.tidemark.gateway.check.NewOrderCheck;
 import io.tidemark.gateway.check.OrderFunding;
 import io.tidemark.gateway.check.ParkedRequests;
+import io.tidemark.gateway.check.ProtectionCheck;
+import io.tidemark.gateway.check.RateLimits;
 import io.tidemark.gateway.check.ReplaceCheck;
 import io.tidemark.gateway.check.RequestValidator;
 import io.tidemark.gateway.check.UnfundedCloses;
@@ -31,6 +33,7 @@ final class PathComponents {
     final OrderLifecycle lifecycle;
     final ParkedRequests parkedRequests;
     final LoadShedder shedder;
+    final RateLimits rateLimits;
     final RetractedOrders retractedOrders;
     final EarlyRemovals earlyRemovals;
     final PositionExpiries expiredPositions;
@@ -56,14 +59,32 @@ final class PathComponents {
         var deskOrders = new DeskOrderCheck(
                 core.contracts, core.positions, core.orders, core.credit, funding, core.engines, lifecycle);
         var limits = new AccountLimitCheck(core.contracts, core.usage, core.closeRises, closes.reserves);
+        var protections = new ProtectionCheck(core.settings.getProtections(), core.contracts);
         var newOrders = new NewOrderCheck(
-                validator, core.contracts, core.engines, core.credit, limits, funding, lifecycle, deskOrders);
+                validator,
+                core.contracts,
+                core.engines,
+                core.credit,
+                protections,
+                limits,
+                funding,
+                lifecycle,
+                deskOrders);
         var replaces = new ReplaceCheck(
-                validator, core.contracts, core.orders, core.engines, core.credit, limits, funding, lifecycle);
+                validator,
+                core.contracts,
+                core.orders,
+                core.engines,
+                core.credit,
+                protections,
+                limits,
+                funding,
+                lifecycle);
         var admission = new Admission(
                 newOrders, replaces, core.orders, core.pendingRequests, core.credit, core.engines, lifecycle, events);
         parkedRequests = new ParkedRequests(core.clock, validator, admission, core.credit, core.orders);
         shedder = new LoadShedder(core.clock, index, core.layout, core.contracts, validator, admission);
+        rateLimits = new RateLimits(core.clock, core.settings.getProtections(), core.accounts, validator, admission);
         retractedOrders = new RetractedOrders();
         earlyRemovals = new EarlyRemovals(core.orders, lifecycle);
         expiredPositions = new PositionExpiries(

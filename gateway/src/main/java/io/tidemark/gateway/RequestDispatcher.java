@@ -6,6 +6,7 @@ import io.tidemark.gateway.cancel.Cancellations;
 import io.tidemark.gateway.cancel.MassCancels;
 import io.tidemark.gateway.check.LoadShedder;
 import io.tidemark.gateway.check.ParkedRequests;
+import io.tidemark.gateway.check.RateLimits;
 import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.order.RetractedOrders;
 import io.tidemark.gateway.prefetch.Prefetcher;
@@ -34,6 +35,7 @@ final class RequestDispatcher {
     private final ExchangeSettings settings;
     private final AccountStates accounts;
     private final LoadShedder shedder;
+    private final RateLimits rateLimits;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
     private final MassCancels massCancels;
@@ -67,6 +69,7 @@ final class RequestDispatcher {
         settings = core.settings;
         accounts = core.accounts;
         shedder = path.shedder;
+        rateLimits = path.rateLimits;
         parkedRequests = path.parkedRequests;
         retractedOrders = path.retractedOrders;
         cancellations = cancels.cancellations;
@@ -161,6 +164,7 @@ final class RequestDispatcher {
             reportResult(clientId, requestId, Reason.UNKNOWN_CONTRACT);
         } else if (account != null
                 && !shedder.tryShedRequest(request, account)
+                && !rateLimits.tryRejectRequest(request, account)
                 && !parkedRequests.decideOrPark(request, account)) {
             request = new Request();
         }

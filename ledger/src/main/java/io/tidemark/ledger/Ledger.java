@@ -3,6 +3,7 @@ package io.tidemark.ledger;
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
 import io.tidemark.control.limits.AccountLimitReport;
+import io.tidemark.control.limits.ProtectionReport;
 import io.tidemark.escrow.batch.BatchScheduler;
 import io.tidemark.escrow.lender.Pool;
 import io.tidemark.escrow.policy.AllocationPolicy;
@@ -714,6 +715,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     @Override
     public Page<UserInfo> listUsers(LedgerRequest.ListUsers query) {
         return reports.listUsers(query);
+    }
+
+    @Override
+    public List<ExchangeInfo.ProtectionInfo> listProtections(LedgerRequest.ListProtections query) {
+        return new ProtectionReport(shard.getReferenceData(), shard.settings.getProtections()).listRows(query.member());
     }
 
     /** Returns the limits of all accounts if this is shard 0, for reads only. */

@@ -3,6 +3,7 @@ package io.tidemark.protocol;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.MassCancelDecoder;
 import io.tidemark.protocol.wire.NewOrderDecoder;
+import io.tidemark.protocol.wire.SelfMatchAction;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 
@@ -13,7 +14,10 @@ public final class RequestFields {
     public static boolean hasValidEnums(NewOrderDecoder order) {
         return order.sideRaw() <= Side.SELL.value()
                 && order.effectRaw() <= Effect.AUTO.value()
-                && order.timeInForceRaw() <= TimeInForce.IOC.value();
+                && order.timeInForceRaw() <= TimeInForce.IOC.value()
+                && (order.selfMatchId() > 0
+                        ? order.selfMatchActionRaw() <= SelfMatchAction.CANCEL_INCOMING.value()
+                        : order.selfMatchId() == 0 || order.selfMatchId() == NewOrderDecoder.selfMatchIdNullValue());
     }
 
     public static boolean hasValidEnums(MassCancelDecoder request) {

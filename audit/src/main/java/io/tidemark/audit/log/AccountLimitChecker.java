@@ -15,12 +15,14 @@ import io.tidemark.protocol.wire.OrderAmendedDecoder;
 import io.tidemark.protocol.wire.OrderFilledDecoder;
 import io.tidemark.protocol.wire.OrderRemovedDecoder;
 import io.tidemark.protocol.wire.PlaceOrderDecoder;
+import io.tidemark.protocol.wire.ProtectionUpdateDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
 import io.tidemark.reference.limits.AccountLimitStore;
 import io.tidemark.reference.limits.LimitTable;
+import io.tidemark.reference.limits.OrderProtections;
 import io.tidemark.reference.model.MarginMath;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,16 +34,17 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /**
- * Checks each order and replace that a gateway sends to an engine against its account's limits. The use follows from the messages between
+ * Checks each order and replace that a gateway sends to an engine against its account's limits, the price band and the maximum order value. The use follows from the messages between
  * them, and counts each order's confirmed version, which is at most what the gateway counts.
  */
 final class AccountLimitChecker {
     /** Of an order from before its account had limits. */
     private static final long UNKNOWN_MARGIN = Long.MAX_VALUE;
 
-    private record Version(int quantity, long lotMargin, boolean isOpening) {}
+    private record Version(int quantity, long price, long lotMargin, boolean isOpening) {}
 
     private record ProductSide(int account, int product, boolean isLong) {}
 
@@ -71,11 +74,13 @@ final class AccountLimitChecker {
     private final Gateway gateway;
     private final Supplier<PositionStore> positions;
     private final AccountLimitStore store = new AccountLimitStore();
+    private final OrderProtections protections = new OrderProtections();
     private final Map<Integer, LimitTable> limitsByAccount = new HashMap<>();
     private final Long2ObjectHashMap<SentOrder> ordersByKey = new Long2ObjectHashMap<>();
     private final Map<ProductSide, Long> orderedLots = new HashMap<>();
     private final Map<Integer, Long> frozenByAccount = new HashMap<>();
     private final PositionStore scratch = new PositionStore();
+    private boolean hasProtections;
     private ReferenceData data;
     private PortfolioCalculator portfolio;
 
@@ -88,6 +93,14 @@ final class AccountLimitChecker {
 
     /** Follows the restore of the gateway from a snapshot. */
     void restoreModel() {
+        for (OrderProtections.Kind kind : OrderProtections.Kind.values()) {
+            gateway.getProtections()
+                    .streamSubjects(kind)
+                    .forEach(subject -> observeReceived(
+                            new UnsafeBuffer(OrderProtections.encodeUpdate(
+                                    kind, subject, gateway.getProtections().getLimit(kind, subject))),
+                            0));
+        }
         gateway.getAccountLimits().streamAccounts(0).forEach(account -> setLimits(account, gateway.getAccountLimits()));
         adoptOrders();
     }
@@ -97,6 +110,9 @@ final class AccountLimitChecker {
         if (templateId == AccountLimitUpdateDecoder.TEMPLATE_ID) {
             IntStream.of(store.applyUpdate(buffer, offset)).forEach(account -> setLimits(account, store));
             adoptOrders();
+        } else if (templateId == ProtectionUpdateDecoder.TEMPLATE_ID) {
+            protections.applyUpdate(buffer, offset);
+            hasProtections = true;
         } else if (ordersByKey.isEmpty()) {
             return;
         } else if (templateId == OrderFilledDecoder.TEMPLATE_ID) {
@@ -114,7 +130,7 @@ final class AccountLimitChecker {
     }
 
     void observeSent(DirectBuffer buffer, int offset) {
-        if (limitsByAccount.isEmpty()) {
+        if (limitsByAccount.isEmpty() && !hasProtections) {
             return;
         } else if (Messages.getTemplateId(buffer, offset) == PlaceOrderDecoder.TEMPLATE_ID) {
             onPlace(Messages.wrapDecoder(new PlaceOrderDecoder(), buffer, offset));
@@ -139,20 +155,26 @@ final class AccountLimitChecker {
                 var order = new SentOrder(live.account(), live.contract(), live.isBuy());
                 order.filledQuantity = live.filledQuantity();
                 live.versions()
-                        .forEach(version -> order.versions.add(
-                                new Version(version.quantity(), UNKNOWN_MARGIN, version.isOpening())));
+                        .forEach(version -> order.versions.add(new Version(
+                                version.quantity(), Messages.NO_PRICE, UNKNOWN_MARGIN, version.isOpening())));
                 addOrder(live.orderKey(), order);
             }
         }
     }
 
     private void onPlace(PlaceOrderDecoder place) {
+        if (hasProtections) {
+            limitsByAccount.putIfAbsent(place.account(), LimitTable.EMPTY);
+        }
         if (place.refusal() != Reason.NONE || !limitsByAccount.containsKey(place.account())) {
             return;
         }
         var order = new SentOrder(place.account(), place.contract(), place.side() == Side.BUY);
-        var version = new Version(place.quantity(), place.lotMargin(), place.effect() == Effect.OPEN);
+        var version = new Version(place.quantity(), place.price(), place.lotMargin(), place.effect() == Effect.OPEN);
         Reason kind = DeskOrderIds.getKind(place.reservableRequestId());
+        if (kind == Reason.NONE) {
+            checkProtections(order, version);
+        }
         if (version.isOpening() && kind != Reason.TRADE_BUSTED) {
             checkOpening(order, version, /* addsLots= */ true, /* isFromDesk= */ kind != Reason.NONE);
         } else if (kind == Reason.NONE) {
@@ -163,10 +185,13 @@ final class AccountLimitChecker {
     }
 
     private void onAmend(AmendOrderDecoder amend) {
-        var version = new Version(amend.quantity(), amend.lotMargin(), amend.effect() == Effect.OPEN);
+        var version = new Version(amend.quantity(), amend.price(), amend.lotMargin(), amend.effect() == Effect.OPEN);
         changeOrder(amend.orderKey(), order -> {
             int addedLots = version.quantity()
                     - order.versions.stream().mapToInt(Version::quantity).max().orElseThrow();
+            if (amend.refusal() == Reason.NONE) {
+                checkProtections(order, version);
+            }
             if (amend.refusal() == Reason.NONE && addedLots > 0) {
                 if (version.isOpening()) {
                     checkOpening(order, version, /* addsLots= */ true, /* isFromDesk= */ false);
@@ -195,14 +220,12 @@ final class AccountLimitChecker {
                     limits.checkOpening(side.product()) == Reason.NONE ? Long.MAX_VALUE : 0,
                     openLots);
             checkLimit(order, "max_order_quantity", limits.getLimit(Kind.MAX_ORDER_QUANTITY, side.product()), openLots);
-            long lotCents = Math.abs(data.computeLotValue(
-                            order.contract, gateway.getView().getMark(order.contract)))
-                    / MarginMath.VALUE_UNITS_PER_CENT;
+
             checkLimit(
                     order,
                     "max_order_value",
                     limits.getLimit(Kind.MAX_ORDER_VALUE, side.product()),
-                    MarginMath.multiplySaturated(openLots, lotCents));
+                    computeValueAtMark(order, openLots));
         }
         if (addsLots) {
             long lots = orderedLots.getOrDefault(side, 0L)
@@ -217,15 +240,57 @@ final class AccountLimitChecker {
                     limits.getLimit(order.isBuy ? Kind.MAX_LONG : Kind.MAX_SHORT, side.product()),
                     lots);
         }
-        checkCredit(order, computeRequirement(order, /* closedLots= */ 0) + order.computeFreeze(version));
+        if (hasCreditLimit(order)) {
+            checkCredit(order, computeRequirement(order, /* closedLots= */ 0) + order.computeFreeze(version));
+        }
+    }
+
+    /** Checks as far as {@code version} exceeds all earlier ones. */
+    private void checkProtections(SentOrder order, Version version) {
+        int product = getSide(order).product();
+        long sign = order.isBuy ? 1 : -1;
+        boolean addsLots = order.versions.stream().allMatch(earlier -> earlier.quantity() < version.quantity());
+        if (addsLots) {
+            checkLimit(
+                    order,
+                    "product's max_order_value",
+                    protections.getLimit(OrderProtections.Kind.MAX_ORDER_VALUE, product),
+                    computeValueAtMark(order, version.quantity() - order.filledQuantity));
+        }
+        if (addsLots
+                || order.versions.stream()
+                        .allMatch(earlier -> earlier.price() != Messages.NO_PRICE
+                                && sign * earlier.price() < sign * version.price())) {
+            long ticks = sign
+                    * (version.price() - gateway.getView().getMark(order.contract))
+                    / data.getContract(order.contract).tickSize();
+            checkLimit(
+                    order,
+                    "price band in ticks",
+                    protections.getLimit(OrderProtections.Kind.PRICE_BAND, product),
+                    ticks);
+        }
+    }
+
+    private long computeValueAtMark(SentOrder order, int lots) {
+        long lotValue =
+                Math.abs(data.computeLotValue(order.contract, gateway.getView().getMark(order.contract)));
+        return MarginMath.multiplySaturated(lots, lotValue / MarginMath.VALUE_UNITS_PER_CENT);
     }
 
     private void checkClose(SentOrder order, int lots) {
+        if (!hasCreditLimit(order)) {
+            return;
+        }
         long requirementAfter = computeRequirement(order, lots);
         if (requirementAfter > computeRequirement(order, /* closedLots= */ 0)
                 && !gateway.isExemptFromCloseFunding(data.getAccountMember(order.account))) {
             checkCredit(order, requirementAfter);
         }
+    }
+
+    private boolean hasCreditLimit(SentOrder order) {
+        return Objects.requireNonNull(limitsByAccount.get(order.account)).getCredit() != LimitTable.NO_LIMIT;
     }
 
     private void checkCredit(SentOrder order, long cents) {

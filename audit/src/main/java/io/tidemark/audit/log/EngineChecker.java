@@ -40,6 +40,7 @@ final class EngineChecker extends GroupChecker {
     private final FillSequence fills;
     private final LotCoverage lots;
     private final TradingHalts halts;
+    private final SelfMatchChecker selfMatches;
     private final BustBook busts = new BustBook();
     private final int[] firstUnfencedEpochs;
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
@@ -63,6 +64,7 @@ final class EngineChecker extends GroupChecker {
                 listener);
         balances = new HolderBalances(group, cluster.opening(), engine::getReferenceData);
         halts = new TradingHalts(engine, cluster.layout().gatewayCount());
+        selfMatches = new SelfMatchChecker(engine);
         lots = new LotCoverage(/* isEngine= */ true, balances, engine::getReferenceData);
     }
 
@@ -80,12 +82,14 @@ final class EngineChecker extends GroupChecker {
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
         balances.observeReceived(buffer, offset);
         halts.observeReceived(buffer, offset);
+        selfMatches.observeReceived(sourceGroup, buffer, offset);
         lots.observeMessage(sourceGroup, buffer, offset);
     }
 
     @Override
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
         halts.observeSent(buffer, offset);
+        selfMatches.observeSent(destinationGroup, buffer, offset);
         switch (Messages.getTemplateId(buffer, offset)) {
             case FillReportDecoder.TEMPLATE_ID ->
                 observeFill(destinationGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));

@@ -1,8 +1,14 @@
 package io.tidemark.benchmarks.check;
 
+import io.tidemark.control.CommandPlanner;
+import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.Role;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.RequestBatchEncoder;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.limits.AccountLimitStore;
+import io.tidemark.reference.settings.ExchangeSettings;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.StateMachine;
 import io.tidemark.simulation.SimulatedRequest;
@@ -61,9 +67,27 @@ final class LockstepExchange {
 
     private final List<Group> groups = new ArrayList<>();
 
+    private final GroupLayout layout;
+
     LockstepExchange(StateMachineFactory factory) {
+        layout = factory.getLayout();
         for (int group = 0; group < factory.getLayout().getGroupCount(); group++) {
             groups.add(new Group(group, factory));
+        }
+    }
+
+    /** Gives the gateways the messages of {@code commands}, which no other group needs for the order path. Each takes an entry of its own. */
+    void applySettings(ReferenceData data, List<Command> commands) {
+        var planner = new CommandPlanner(layout, new ExchangeSettings(data), contract -> 0, () -> 1);
+        for (Command command : commands) {
+            for (byte[] message : planner.createPlan(command).messages()) {
+                var buffer = new UnsafeBuffer(message);
+                layout.listGroups(Role.GATEWAY)
+                        .filter(gateway -> AccountLimitStore.isAddressedTo(buffer, gateway))
+                        .forEach(gateway ->
+                                groups.get(gateway).receiveMessage(layout.getShardGroup(0), buffer, 0, message.length));
+            }
+            runStep(/* logTimeNs= */ 0);
         }
     }
 

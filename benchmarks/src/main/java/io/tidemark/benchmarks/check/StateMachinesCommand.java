@@ -1,5 +1,6 @@
 package io.tidemark.benchmarks.check;
 
+import io.tidemark.benchmarks.load.ProtectedExchange;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.Role;
@@ -57,6 +58,9 @@ public final class StateMachinesCommand implements Callable<Integer> {
     @Option(names = "--rounds", defaultValue = "3", description = "How often each log is applied.")
     private int roundCount;
 
+    @Option(names = "--limits", description = ProtectedExchange.DESCRIPTION)
+    private boolean setsLimits;
+
     private final HeapBuffer currentEntry = new HeapBuffer(new byte[ReplicatedLog.MAX_ENTRY_LENGTH]);
 
     @Override
@@ -70,7 +74,13 @@ public final class StateMachinesCommand implements Callable<Integer> {
                         && workload.tape().getTimeUs(row) >= timedStartUs)
                 .count();
         var factory = new StateMachineFactory(workload.exchange());
-        List<InputLog> logs = new LockstepExchange(factory).recordAllGroups(workload, entryIntervalUs);
+        var exchange = new LockstepExchange(factory);
+        if (setsLimits) {
+            exchange.applySettings(
+                    workload.exchange().referenceData(),
+                    ProtectedExchange.listCommands(workload.exchange().referenceData()));
+        }
+        List<InputLog> logs = exchange.recordAllGroups(workload, entryIntervalUs);
         for (int round = 0; round < roundCount; round++) {
             for (Role role : Role.values()) {
                 measureRole(factory, role, logs, TimeUnit.MICROSECONDS.toNanos(timedStartUs), orderCount);

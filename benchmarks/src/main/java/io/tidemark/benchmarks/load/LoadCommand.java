@@ -51,6 +51,9 @@ public final class LoadCommand implements Callable<Integer> {
     @Nullable
     Path reportFile;
 
+    @Option(names = "--limits", description = ProtectedExchange.DESCRIPTION)
+    boolean setsLimits;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         Workload workload = exchangeDirectory == null
@@ -64,6 +67,10 @@ public final class LoadCommand implements Callable<Integer> {
                 / 2e6
                 / options.schedule.createOptions().speed());
         try (LoadRun run = LoadRun.startCluster(workload, options)) {
+            if (setsLimits) {
+                run.executeCommands(
+                        ProtectedExchange.listCommands(workload.exchange().referenceData()));
+            }
             ProcessHandle leader = killedGroup == null ? null : run.findLeader(killedGroup);
             LoadResult result = run.playTape(
                     (second, answeredCount) -> {

@@ -6,7 +6,12 @@ import io.tidemark.cli.cluster.ClusterDirectory;
 import io.tidemark.cli.cluster.LocalCluster;
 import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
+import io.tidemark.client.OperatorClient;
+import io.tidemark.client.desk.RiskDesk;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
+import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.server.config.ClusterPlan;
 import io.tidemark.server.loop.CorePinning;
 import io.tidemark.simulation.process.PartitionProxy;
@@ -27,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
@@ -93,6 +99,19 @@ public final class LoadRun implements AutoCloseable {
 
     public void startMissingNodes() throws IOException, InterruptedException {
         nodes.startMissingNodes(options.javaOptions, START_TIMEOUT);
+    }
+
+    /** Returns when all of {@code commands} are in force. */
+    void executeCommands(List<Command> commands) throws IOException {
+        try (OperatorClient client = OperatorClient.connect(cluster.createClientConfig(UserRole.OPERATOR))) {
+            var desk = new RiskDesk(client);
+            for (Command command : commands) {
+                Change change = desk.executeCommand(UUID.randomUUID().toString(), command);
+                if (change.status() != Change.Status.COMPLETED) {
+                    throw new IOException(change.description() + " has not completed: " + change.detail());
+                }
+            }
+        }
     }
 
     public ClusterDirectory getCluster() {

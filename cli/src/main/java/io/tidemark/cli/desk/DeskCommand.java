@@ -3,6 +3,7 @@ package io.tidemark.cli.desk;
 import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
 import io.tidemark.cli.desk.limits.AccountLimitCommands;
+import io.tidemark.cli.desk.limits.ProtectionCommands;
 import io.tidemark.cli.desk.user.MemberTokenCommand;
 import io.tidemark.cli.desk.user.UserCommands;
 import io.tidemark.cli.trail.OrderHistoryCommand;
@@ -24,6 +25,9 @@ import picocli.CommandLine.Command;
             ControlCommands.SetMaxOrderSize.class,
             AccountLimitCommands.SetAccountLimit.class,
             AccountLimitCommands.ImportAccountLimits.class,
+            ProtectionCommands.SetPriceBand.class,
+            ProtectionCommands.SetMaxOrderValue.class,
+            ProtectionCommands.SetRateLimit.class,
             ListingCommands.SetPriceLimits.class,
             ListingCommands.Halt.class,
             ListingCommands.Resume.class,
@@ -65,6 +69,7 @@ import picocli.CommandLine.Command;
             ReportCommands.ListOrders.class,
             ReportCommands.ListLimits.class,
             AccountLimitCommands.ListAccountLimits.class,
+            ProtectionCommands.ListProtections.class,
             ReportCommands.ListKillSwitches.class,
             ReportCommands.ListProducts.class,
             ReportCommands.ListContracts.class,

@@ -15,6 +15,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
+import io.tidemark.protocol.wire.SelfMatchAction;
 import io.tidemark.protocol.wire.SetMarkEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -160,6 +161,33 @@ public final class ClientCore implements Closeable {
             long quantity,
             long price,
             TimeInForce timeInForce) {
+        return sendOrder(
+                gateway,
+                account,
+                orderId,
+                contract,
+                side,
+                effect,
+                quantity,
+                price,
+                timeInForce,
+                0,
+                SelfMatchAction.CANCEL_RESTING);
+    }
+
+    /** {@code selfMatchId} is 0 for none. */
+    public long sendOrder(
+            int gateway,
+            int account,
+            long orderId,
+            int contract,
+            Side side,
+            Effect effect,
+            long quantity,
+            long price,
+            TimeInForce timeInForce,
+            int selfMatchId,
+            SelfMatchAction selfMatchAction) {
         RequestQueue queue = getRequests(gateway);
         long requestId = queue.reserveId();
         if (requestId != QUEUE_FULL) {
@@ -169,6 +197,7 @@ public final class ClientCore implements Closeable {
                     .price(price)
                     .account(account);
             newOrder.contract(contract).side(side).effect(effect).timeInForce(timeInForce);
+            newOrder.selfMatchId(selfMatchId).selfMatchAction(selfMatchAction);
         }
         return requestId;
     }

@@ -153,6 +153,11 @@ public sealed class MemberQueries permits RiskDesk {
                 : location.gateways().stream().mapToInt(Integer::intValue);
     }
 
+    /** Lists the price bands and maximum order values, and the rate limit of {@code member}, or of all members if it is null. */
+    public List<ExchangeInfo.ProtectionInfo> listProtections(@Nullable String member) throws IOException {
+        return calls.callAuthority(new LedgerRequest.ListProtections(member));
+    }
+
     /** Lists the spreads by priority. */
     public List<ExchangeInfo.SpreadInfo> listSpreads() throws IOException {
         IntStream authority = IntStream.of(calls.getLayout().getShardGroup(LedgerRequest.AUTHORITY_SHARD));

@@ -103,12 +103,7 @@ public final class AccountLimitPlanner {
             Long value = values.findNumber(kind);
             var setting = new Setting(kind, kind.isPerProduct() ? product : LimitTable.ALL_PRODUCTS);
             if (value != null) {
-                Bounds.checkRange(
-                        Codes.getCode(kind),
-                        value,
-                        0,
-                        kind.getScale() > 0 ? Money.MAX_CENTS : Bounds.MAX_POSITION_LIMIT,
-                        kind.getScale());
+                checkRange(kind, value);
                 recordValue(assignedValues, setting, value);
                 boolean isDefault = kind == Kind.CLOSE_ONLY && value == 1 && product == LimitTable.ALL_PRODUCTS;
                 builder.setLimit(kind, setting.product(), isDefault ? LimitTable.NO_LIMIT : value);
@@ -128,6 +123,19 @@ public final class AccountLimitPlanner {
         if (removedKinds.contains(Kind.PRODUCTS)) {
             recordValue(assignedValues, productList, LimitTable.NO_LIMIT);
             builder.setAllowedProducts(null);
+        }
+    }
+
+    private static void checkRange(Kind kind, long value) {
+        if (kind == Kind.SELF_MATCH_ID) {
+            Bounds.checkRange(Codes.getCode(kind), value, 1, Integer.MAX_VALUE);
+        } else {
+            Bounds.checkRange(
+                    Codes.getCode(kind),
+                    value,
+                    0,
+                    kind.getScale() > 0 ? Money.MAX_CENTS : Bounds.MAX_POSITION_LIMIT,
+                    kind.getScale());
         }
     }
 

@@ -1,5 +1,6 @@
 package io.tidemark.engine.book;
 
+import io.tidemark.protocol.base.SelfMatchKeys;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -18,12 +19,13 @@ public final class BookOrder {
     private static final int NEXT_IN_BUCKET = 8;
     private static final int PREVIOUS = 12;
     private static final int NEXT = 16;
-    private static final int CONTRACT = 20;
+    private static final int SELF_MATCH_KEY = 20;
     private static final int PRICE = 24;
     private static final int LOT_MARGIN = 32;
     private static final int DEADLINE_NS = 40;
     private static final int CLAIMED_TOP_UP = 48;
     private static final int GATEWAY = 56;
+    private static final int CONTRACT = 58;
     private static final int EPOCH = 60;
     private static final int ACCOUNT = 64;
     private static final int QUANTITY = 68;
@@ -126,11 +128,20 @@ public final class BookOrder {
     }
 
     public int getContract() {
-        return UnsafeApi.getInt(getChunk(), offset + CONTRACT);
+        return UnsafeApi.getShort(getChunk(), offset + CONTRACT);
     }
 
     public void setContract(int contract) {
-        UnsafeApi.putInt(getChunk(), offset + CONTRACT, contract);
+        UnsafeApi.putShort(getChunk(), offset + CONTRACT, (short) contract);
+    }
+
+    /** Returns a key of {@link SelfMatchKeys}. */
+    public int getSelfMatchKey() {
+        return UnsafeApi.getInt(getChunk(), offset + SELF_MATCH_KEY);
+    }
+
+    public void setSelfMatchKey(int key) {
+        UnsafeApi.putInt(getChunk(), offset + SELF_MATCH_KEY, key);
     }
 
     public long getPrice() {
@@ -169,11 +180,11 @@ public final class BookOrder {
     }
 
     public int getGateway() {
-        return UnsafeApi.getInt(getChunk(), offset + GATEWAY);
+        return UnsafeApi.getShort(getChunk(), offset + GATEWAY);
     }
 
     void setGateway(int gateway) {
-        UnsafeApi.putInt(getChunk(), offset + GATEWAY, gateway);
+        UnsafeApi.putShort(getChunk(), offset + GATEWAY, (short) gateway);
     }
 
     public int getEpoch() {
@@ -306,7 +317,7 @@ public final class BookOrder {
         output.writeBoolean(isOpening());
         output.writeBoolean(isImmediateOrCancel());
         output.writeInt(getGatewayQuantity());
-        output.writeBoolean(cancelsOnDisconnect());
+        SelfMatchKeys.writeWithFlag(output, cancelsOnDisconnect(), getSelfMatchKey());
     }
 
     public static BookOrder readSnapshot(DataInput input, BookOrderTable orders) throws IOException {
@@ -324,7 +335,9 @@ public final class BookOrder {
         order.setOpening(input.readBoolean());
         order.setImmediateOrCancel(input.readBoolean());
         order.setGatewayQuantity(input.readInt());
-        order.setCancelsOnDisconnect(input.readBoolean());
+        byte flags = input.readByte();
+        order.setCancelsOnDisconnect(SelfMatchKeys.getFlag(flags));
+        order.setSelfMatchKey(SelfMatchKeys.readKey(input, flags));
         order.setUndecided(false);
         return order;
     }

@@ -14,6 +14,7 @@ import io.tidemark.escrow.holder.ClaimResult;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.holder.Slice;
 import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.MarginMath;
@@ -329,6 +330,13 @@ public final class Matcher {
                 cancelOrder(maker, Reason.PRICE_LIMIT);
                 continue;
             }
+            if (isSelfMatch(taker, maker)) {
+                if (SelfMatchKeys.cancelsIncoming(taker.getSelfMatchKey())) {
+                    return Reason.SELF_MATCH;
+                }
+                cancelOrder(maker, Reason.SELF_MATCH);
+                continue;
+            }
             if (!reporter.canReportFill(referenceData, taker)) {
                 return Reason.OVERLOADED;
             }
@@ -364,6 +372,12 @@ public final class Matcher {
             }
         }
         return Reason.NONE;
+    }
+
+    private boolean isSelfMatch(BookOrder taker, BookOrder maker) {
+        return taker.getSelfMatchKey() != SelfMatchKeys.NONE
+                && SelfMatchKeys.getId(taker.getSelfMatchKey()) == SelfMatchKeys.getId(maker.getSelfMatchKey())
+                && getMember(taker) == getMember(maker);
     }
 
     private ClaimResult reserveTopUp(BookOrder order, long amount) {

@@ -33,9 +33,7 @@ public final class UnsupportedFields {
                     1100, // TriggerType
                     1138, // DisplayQty
                     2362, // SelfMatchPreventionID
-                    2964, // SelfMatchPreventionInstruction
-                    7928, // SelfMatchPreventionID, as a user-defined field
-                    8000 // SelfMatchPreventionInstruction, as a user-defined field
+                    2964 // SelfMatchPreventionInstruction
                     )
             .collect(IntHashSet::new, IntHashSet::add, IntHashSet::addAll);
 
@@ -49,7 +47,8 @@ public final class UnsupportedFields {
                 // A session-level error takes precedence.
                 message.getEpochSecond(tag);
             }
-            if (!isSupported(tag, message.fields.getValue(index).charAt(0))) {
+            if (!isSupported(tag, message.fields.getValue(index).charAt(0))
+                    || (tag == SelfMatchFields.INSTRUCTION_TAG && !message.hasField(SelfMatchFields.ID_TAG))) {
                 return tag;
             }
         }

@@ -13,6 +13,7 @@ import io.tidemark.fix.message.FixLimits;
 import io.tidemark.fix.message.InboundMessage;
 import io.tidemark.fix.message.InvalidFieldException;
 import io.tidemark.fix.message.RoutingFields;
+import io.tidemark.fix.message.SelfMatchFields;
 import io.tidemark.fix.message.UnsupportedFields;
 import io.tidemark.fix.session.Rejects;
 import io.tidemark.fix.state.ClOrdId;
@@ -23,12 +24,14 @@ import io.tidemark.fix.state.FixSession;
 import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.wire.CancelOrderEncoder;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
+import io.tidemark.protocol.wire.SelfMatchAction;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.reference.ReferenceData;
@@ -107,6 +110,7 @@ public final class OrderRequests {
         order.price = readPrice(message);
         TimeInForce timeInForce = readTimeInForce(message);
         Effect effect = readEffect(message);
+        int selfMatchKey = SelfMatchFields.readKey(message);
 
         int unsupportedTag = UnsupportedFields.findTag(message);
 
@@ -151,7 +155,12 @@ public final class OrderRequests {
                     .contract(lookup.getReferenceData().findContract(order.symbol))
                     .side(toSide(order.side))
                     .effect(effect)
-                    .timeInForce(timeInForce);
+                    .timeInForce(timeInForce)
+                    .selfMatchId(SelfMatchKeys.getId(selfMatchKey))
+                    .selfMatchAction(
+                            SelfMatchKeys.cancelsIncoming(selfMatchKey)
+                                    ? SelfMatchAction.CANCEL_INCOMING
+                                    : SelfMatchAction.CANCEL_RESTING);
             session.orders.addOrder(order, orderId, archive.getTradingDay());
             submitRequest(session, orderId);
         }
@@ -163,6 +172,7 @@ public final class OrderRequests {
         origClOrdId.setText(message.getId(FIX44Tags.OrigClOrdID));
         long quantity = isReplace ? message.getDecimal(FIX44Tags.OrderQty, 0) : 0;
         long price = isReplace ? readPrice(message) : 0;
+        int selfMatchKey = isReplace ? SelfMatchFields.readKey(message) : SelfMatchKeys.NONE;
         boolean isUnsupported = isReplace
                 && (readTimeInForce(message) != TimeInForce.DAY
                         || UnsupportedFields.findTag(message) != UnsupportedFields.NO_TAG);
@@ -181,7 +191,9 @@ public final class OrderRequests {
             // Cancels need no limit here: the gateway keeps one for each live order, and a bounded number of
             // repetitions.
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.OVERLOADED);
-        } else if (!matchesOrder(message, order) || isUnsupported) {
+        } else if (!matchesOrder(message, order)
+                || isUnsupported
+                || changesSelfMatchKey(session, order, selfMatchKey)) {
             reports.sendCancelReject(session, order, clOrdId, origClOrdId, isReplace, Reason.INVALID_FIELD);
         } else {
             int account = findAccount(session, order.account);
@@ -403,6 +415,15 @@ public final class OrderRequests {
                 message.getChoice(FIX44Tags.Side, SIDES));
         receivedOrder.clOrdId = clOrdId;
         return receivedOrder;
+    }
+
+    /** A replace may repeat the key of its order. The gateway has no state yet for an order that waits for credit. */
+    private boolean changesSelfMatchKey(FixSession session, FixOrder order, int key) {
+        if (key == SelfMatchKeys.NONE) {
+            return false;
+        }
+        GatewayLookup.OrderState state = lookup.findOrder(findAccount(session, order.account), order.orderId);
+        return state != null && state.getSelfMatchKey() != key;
     }
 
     private static boolean matchesOrder(InboundMessage message, FixOrder order) throws InvalidFieldException {

@@ -10,6 +10,8 @@ public interface GatewayLookup {
     interface OrderState {
         int getQuantity();
 
+        int getSelfMatchKey();
+
         int getFilledQuantity();
 
         /** Returns {@link Messages#NO_PRICE} for a market order. */

@@ -20,6 +20,7 @@ public final class NewOrderCheck {
     private final Contracts contracts;
     private final EngineChannels engines;
     private final CreditCheck credit;
+    private final ProtectionCheck protections;
     private final AccountLimitCheck limits;
     private final OrderFunding funding;
     private final OrderLifecycle lifecycle;
@@ -31,6 +32,7 @@ public final class NewOrderCheck {
             Contracts contracts,
             EngineChannels engines,
             CreditCheck credit,
+            ProtectionCheck protections,
             AccountLimitCheck limits,
             OrderFunding funding,
             OrderLifecycle lifecycle,
@@ -39,6 +41,7 @@ public final class NewOrderCheck {
         this.contracts = contracts;
         this.engines = engines;
         this.credit = credit;
+        this.protections = protections;
         this.limits = limits;
         this.funding = funding;
         this.lifecycle = lifecycle;
@@ -48,6 +51,9 @@ public final class NewOrderCheck {
     /** Returns {@code ACQUIRED} if the order has gone to its engine. {@code denial} is {@code NONE} unless a claim of the request has failed. */
     Outcome admitOrder(Request request, AccountState account, Reason denial) {
         Outcome outcome = checkPreconditions(request, account);
+        if (outcome.isAcquired()) {
+            outcome = Outcome.of(protections.checkNewOrder(request));
+        }
         if (!outcome.isAcquired() || deskCheck.tryStartBust(request, account)) {
             return outcome;
         }
@@ -116,14 +122,20 @@ public final class NewOrderCheck {
         if (outcome.isDenied()) {
             requirement.setLotFreeze(0);
         }
-        lifecycle.startOrder(request, account, requirement, price, /* refusal= */ outcome.getReason());
+        lifecycle.startOrder(
+                request,
+                account,
+                requirement,
+                protections.protectPrice(request, price),
+                /* refusal= */ outcome.getReason());
         return Outcome.ACQUIRED;
     }
 
     /** The released margin covers the loss first. The shard retains the rest, which lowers any reserve but the linear one. */
     private Outcome admitClose(Request request, AccountState account, Reason denial) {
         request.freezePrice = Messages.NO_PRICE;
-        long price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
+        long price = protections.protectPrice(
+                request, contracts.getWorstPrice(request.contract, request.isBuy, request.price));
         long uncoveredLoss = contracts.computeUncoveredLoss(request.contract, request.isBuy, price);
         if (funding.isExempt(account)) {
             funding.exemptOrder(account, requirement, uncoveredLoss);

@@ -23,6 +23,7 @@ public final class ReplaceCheck {
     private final OrderTable orders;
     private final EngineChannels engines;
     private final CreditCheck credit;
+    private final ProtectionCheck protections;
     private final AccountLimitCheck limits;
     private final OrderFunding funding;
     private final OrderLifecycle lifecycle;
@@ -38,6 +39,7 @@ public final class ReplaceCheck {
             OrderTable orders,
             EngineChannels engines,
             CreditCheck credit,
+            ProtectionCheck protections,
             AccountLimitCheck limits,
             OrderFunding funding,
             OrderLifecycle lifecycle) {
@@ -46,6 +48,7 @@ public final class ReplaceCheck {
         this.orders = orders;
         this.engines = engines;
         this.credit = credit;
+        this.protections = protections;
         this.limits = limits;
         this.funding = funding;
         this.lifecycle = lifecycle;
@@ -69,6 +72,10 @@ public final class ReplaceCheck {
         // The loss of a replace that can trade more depends on the mark, which may be of any age.
         if (!engines.isResponsive(order.contract) && canTradeMore(request, order)) {
             return Outcome.denied(Reason.ENGINE_UNAVAILABLE);
+        }
+        violation = protections.checkReplace(request, order, canTradeMore(request, order));
+        if (violation != Reason.NONE) {
+            return Outcome.denied(violation);
         }
         if (dependsOnConversion(request, order)) {
             return admitConditionalVersion(request, account, order, denial);

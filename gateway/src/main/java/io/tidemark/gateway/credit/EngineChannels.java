@@ -65,7 +65,7 @@ public final class EngineChannels {
         return enabledClients.contains(order.clientId);
     }
 
-    public void sendPlace(Order order, long protectionPrice, Reason refusal) {
+    public void sendPlace(Order order, long protectionPrice, int selfMatchKey, Reason refusal) {
         place.getEncoder()
                 .orderKey(order.key)
                 .price(protectionPrice)
@@ -79,6 +79,7 @@ public final class EngineChannels {
                 .timeInForce(order.canRest() ? TimeInForce.DAY : TimeInForce.IOC)
                 .cancelOnDisconnect(cancelsOnDisconnect(order) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
+                .selfMatchKey(selfMatchKey)
                 .refusal(refusal)
                 .reservableRequestId(
                         DeskOrderIds.isDeskOrder(order.orderId) ? order.orderId : order.getReservableRequestId());

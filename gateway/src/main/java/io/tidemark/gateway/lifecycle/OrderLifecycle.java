@@ -91,6 +91,10 @@ public final class OrderLifecycle {
         order.isOpening = request.isOpening;
         order.isAutomaticEffect = request.isAutomaticEffect;
         order.isImmediateOrCancel = request.isImmediateOrCancel;
+        order.selfMatchKey = request.selfMatchKey;
+        int selfMatchKey = account.limits == null || request.isFromDesk()
+                ? request.selfMatchKey
+                : account.limits.selectSelfMatchKey(request.selfMatchKey);
         order.isMarket = request.price == Messages.NO_PRICE;
         order.price = contracts.getWorstPrice(request.contract, request.isBuy, request.price);
         order.isProtected = protectionPrice != order.price;
@@ -115,13 +119,13 @@ public final class OrderLifecycle {
             addReserve(account, order, requirement);
         }
         if (isDecided) {
-            engines.sendPlace(order, protectionPrice, refusal);
+            engines.sendPlace(order, protectionPrice, selfMatchKey, refusal);
             acceptOrder(
                     order, account, request.requestId, order.frozen + (order.isOpening ? 0 : requirement.addedReserve));
         } else {
             order.isUndecided = true;
             order.requestId = request.requestId;
-            engines.sendPlace(order, protectionPrice, refusal);
+            engines.sendPlace(order, protectionPrice, selfMatchKey, refusal);
             orders.addUndecidedOrder(order, account);
             addProvisional(order, account, order.frozen);
         }

@@ -2,6 +2,7 @@ package io.tidemark.gateway.request;
 
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.base.DeskOrderIds;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.base.UserIds;
 import io.tidemark.protocol.wire.DeskOrderDecoder;
 import io.tidemark.protocol.wire.Effect;
@@ -34,6 +35,7 @@ public final class Request {
     public boolean isBuy;
     public boolean isAutomaticEffect;
     public boolean isImmediateOrCancel;
+    public int selfMatchKey;
 
     /** For the effect {@code auto} and for a replace, the result of the latest evaluation. */
     public boolean isOpening;
@@ -62,6 +64,7 @@ public final class Request {
         isBuy = message.side() == Side.BUY;
         isAutomaticEffect = message.effect() == Effect.AUTO;
         isOpening = message.effect() != Effect.CLOSE;
+        selfMatchKey = SelfMatchKeys.NONE;
         // So no replace applies to it.
         isImmediateOrCancel = true;
     }
@@ -73,6 +76,7 @@ public final class Request {
         isBuy = message.sideRaw() == Side.BUY.value();
         isAutomaticEffect = message.effectRaw() == Effect.AUTO.value();
         isOpening = message.effectRaw() != Effect.CLOSE.value();
+        selfMatchKey = SelfMatchKeys.readKey(message);
         isImmediateOrCancel = message.timeInForceRaw() == TimeInForce.IOC.value() || price == Messages.NO_PRICE;
     }
 
@@ -95,7 +99,7 @@ public final class Request {
         if (!isReplace) {
             output.writeBoolean(isBuy);
             output.writeBoolean(isAutomaticEffect);
-            output.writeBoolean(isImmediateOrCancel);
+            SelfMatchKeys.writeWithFlag(output, isImmediateOrCancel, selfMatchKey);
             output.writeBoolean(isOpening);
         }
         output.writeShort(userNumber);
@@ -115,7 +119,9 @@ public final class Request {
         if (!isReplace) {
             isBuy = input.readBoolean();
             isAutomaticEffect = input.readBoolean();
-            isImmediateOrCancel = input.readBoolean();
+            byte flags = input.readByte();
+            isImmediateOrCancel = SelfMatchKeys.getFlag(flags);
+            selfMatchKey = SelfMatchKeys.readKey(input, flags);
             isOpening = input.readBoolean();
         }
         userNumber = input.readShort();

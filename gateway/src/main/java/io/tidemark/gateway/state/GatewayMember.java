@@ -34,6 +34,9 @@ public final class GatewayMember {
     /** Owned by {@code MassCancels}. */
     public long massCancelChargeEndNs;
 
+    /** Owned by {@code RateLimits}. */
+    public long rateChargeEndNs;
+
     /** Owned by {@link OrderTable}. */
     public int orderCount;
 

@@ -2,6 +2,7 @@ package io.tidemark.gateway.state;
 
 import io.tidemark.fix.state.GatewayLookup;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -76,6 +77,9 @@ public final class Order implements GatewayLookup.OrderState {
 
     public boolean isImmediateOrCancel;
 
+    /** As its client has sent it. The engine has that of the account instead, if it has one. */
+    public int selfMatchKey;
+
     /** Whether a version of the close was added during an exemption, and is not reviewed. Owned by {@code ExemptCloses}. */
     public boolean isExempt;
 
@@ -144,6 +148,11 @@ public final class Order implements GatewayLookup.OrderState {
     @Override
     public long getAveragePrice() {
         return averagePriceFloor < 0 && averagePriceRemainder > 0 ? averagePriceFloor + 1 : averagePriceFloor;
+    }
+
+    @Override
+    public int getSelfMatchKey() {
+        return selfMatchKey;
     }
 
     @Override
@@ -237,7 +246,7 @@ public final class Order implements GatewayLookup.OrderState {
         output.writeBoolean(isMarket);
         output.writeBoolean(isProtected);
         output.writeBoolean(isAutomaticEffect);
-        output.writeBoolean(isImmediateOrCancel);
+        SelfMatchKeys.writeWithFlag(output, isImmediateOrCancel, selfMatchKey);
         output.writeLong(cancelRequestId);
         output.writeShort(cancelReason);
         output.writeInt(gatewayQuantity);
@@ -277,7 +286,9 @@ public final class Order implements GatewayLookup.OrderState {
         isMarket = input.readBoolean();
         isProtected = input.readBoolean();
         isAutomaticEffect = input.readBoolean();
-        isImmediateOrCancel = input.readBoolean();
+        byte flags = input.readByte();
+        isImmediateOrCancel = SelfMatchKeys.getFlag(flags);
+        selfMatchKey = SelfMatchKeys.readKey(input, flags);
         cancelRequestId = input.readLong();
         cancelReason = input.readShort();
         gatewayQuantity = input.readInt();

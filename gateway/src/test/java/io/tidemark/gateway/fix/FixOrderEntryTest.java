@@ -173,7 +173,7 @@ class FixOrderEntryTest extends GatewayFixture {
         "54=1|40=2|38=9|44=100|111=1, 111",
         "54=1|40=2|38=9|44=100|210=1, 210",
         "54=1|40=2|38=9|44=100|1138=1, 1138",
-        "54=1|40=2|38=9|44=100|7928=1, 7928",
+        "54=1|40=2|38=9|44=100|2362=1, 2362",
         "54=1|40=2|38=9|44=100|8000=1, 8000",
         "54=5|40=2|38=1|44=100, 54",
         "54=1|40=2|38=1|44=100|77=R, 77",
@@ -187,6 +187,18 @@ class FixOrderEntryTest extends GatewayFixture {
                 "35=8|11=a|150=8|39=8|103=11|58=tag " + tag + " or its value is not supported",
                 "150=0|17=ACCOUNT:1",
                 "35=9|11=b|39=0|102=99|58=invalid_field");
+    }
+
+    @Test
+    void replaceMayRepeatButNotChangeTheSelfMatchFields() {
+        String terms = "55=MINI|54=1|40=2|38=2|44=100|";
+        trader.sendMessage("D", "11=a|1=ACCOUNT|" + terms + "7928=0|");
+        trader.sendMessage("D", "11=a|1=ACCOUNT|" + terms + "7928=7|8000=N|");
+        trader.sendMessage("G", "11=b|41=a|" + terms + "7928=7|");
+        trader.sendMessage("G", "11=c|41=a|" + terms + "7928=7|8000=N|");
+        runEngine();
+
+        trader.expectMessages("35=3|371=7928", "11=a|150=0", "35=9|11=b|58=invalid_field", "11=c|150=5");
     }
 
     @ParameterizedTest

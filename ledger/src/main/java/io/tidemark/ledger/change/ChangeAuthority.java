@@ -133,6 +133,8 @@ public final class ChangeAuthority {
                 changeLog.showToMember(
                         request.key(), AccountLimitDescriptions.findMember(limits, shard.getReferenceData()));
                 changeLog.addRemark(request.key(), AccountLimitDescriptions.describeOtherLevel(limits, shard.settings));
+            } else if (request.command() instanceof Command.SetRateLimit rate) {
+                changeLog.showToMember(request.key(), rate.member());
             }
             changeLog.addRemark(
                     request.key(), new KillSwitchPlanner(shard.settings).describeRemainingBlock(request.command()));

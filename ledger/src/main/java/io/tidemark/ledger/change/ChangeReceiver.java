@@ -29,6 +29,7 @@ import io.tidemark.protocol.wire.KillSwitchDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
+import io.tidemark.protocol.wire.ProtectionUpdateDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RegroupingProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
@@ -119,6 +120,8 @@ public final class ChangeReceiver {
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
             case AccountLimitUpdateDecoder.TEMPLATE_ID ->
                 shard.settings.getAccountLimits().applyUpdate(buffer, offset);
+            case ProtectionUpdateDecoder.TEMPLATE_ID ->
+                shard.settings.getProtections().applyUpdate(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 // Only gateways keep the exemptions.
             }

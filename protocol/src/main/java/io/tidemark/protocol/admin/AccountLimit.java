@@ -22,12 +22,14 @@ public final class AccountLimit {
         MAX_SHORT,
         /** As a number, it is 0 if the account may only close, and otherwise 1. */
         CLOSE_ONLY,
+        /** Replaces the self-match id of the account's new orders. The exchange's takes precedence over the member's. */
+        SELF_MATCH_ID,
         /** The only products in which the account may open. It is no number. */
         PRODUCTS;
 
         /** Returns whether a product can have a value of its own. */
         public boolean isPerProduct() {
-            return this != CREDIT && this != PRODUCTS;
+            return this != CREDIT && this != SELF_MATCH_ID && this != PRODUCTS;
         }
 
         /** Returns the number of decimals in the text of a value. */
@@ -45,6 +47,7 @@ public final class AccountLimit {
             @Nullable Long maxLong,
             @Nullable Long maxShort,
             @Nullable Boolean closeOnly,
+            @Nullable Long selfMatchId,
             @Nullable List<String> products) {
         public static final Values NONE = create(kind -> null, null);
 
@@ -57,6 +60,7 @@ public final class AccountLimit {
                     numbers.apply(Kind.MAX_LONG),
                     numbers.apply(Kind.MAX_SHORT),
                     opening == null ? null : opening == 0,
+                    numbers.apply(Kind.SELF_MATCH_ID),
                     products);
         }
 
@@ -80,6 +84,7 @@ public final class AccountLimit {
                 case MAX_LONG -> maxLong;
                 case MAX_SHORT -> maxShort;
                 case CLOSE_ONLY -> closeOnly == null ? null : Long.valueOf(closeOnly ? 0 : 1);
+                case SELF_MATCH_ID -> selfMatchId;
                 case PRODUCTS -> null;
             };
         }

@@ -228,6 +228,23 @@ public sealed interface Command {
         }
     }
 
+    /** Binds later orders and replaces. A value that is null removes the protection. */
+    sealed interface ProtectionCommand extends Command {}
+
+    /** No order buys more than {@code ticks} above its contract's mark, or sells that far below. */
+    record SetPriceBand(
+            String product,
+            @JsonInclude(Include.NON_NULL) @Nullable Long ticks) implements ProtectionCommand {}
+
+    record SetMaxOrderValue(
+            String product,
+            @JsonInclude(Include.NON_NULL) @Cents @Nullable Long value) implements ProtectionCommand {}
+
+    /** Limits the member's new orders and replaces at each gateway. */
+    record SetRateLimit(
+            String member,
+            @JsonInclude(Include.NON_NULL) @Nullable Long requestsPerSecond) implements ProtectionCommand {}
+
     /** While exempt, and until the next settlement at most, the member's closes need no funds. */
     record SetCloseExemption(String member, boolean exempt) implements Command {}
 

@@ -108,4 +108,13 @@ public record ExchangeInfo(
             String owner) {}
 
     public record MemberLocation(int shard, List<Integer> gateways) {}
+
+    /** Of a product or of a member. A value that is null is not set. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record ProtectionInfo(
+            @Nullable String product,
+            @Nullable Long priceBandTicks,
+            @Cents @Nullable Long maxOrderValue,
+            @Nullable String member,
+            @Nullable Long requestsPerSecond) {}
 }

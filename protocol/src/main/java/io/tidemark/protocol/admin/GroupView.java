@@ -75,6 +75,8 @@ public interface GroupView {
 
         Page<UserInfo> listUsers(LedgerRequest.ListUsers query);
 
+        List<ExchangeInfo.ProtectionInfo> listProtections(LedgerRequest.ListProtections query);
+
         Page<AccountLimit.Row> listAccountLimits(LedgerRequest.ListAccountLimits query);
 
         Page<LedgerLimit> listLimits(LedgerRequest.ListLimits query);

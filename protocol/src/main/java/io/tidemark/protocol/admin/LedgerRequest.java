@@ -195,6 +195,14 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
+    /** Lists the protections of all products, and the rate limit of {@code member}, or of all members if it is null. */
+    record ListProtections(@Nullable String member) implements MemberQuery<List<ExchangeInfo.ProtectionInfo>> {
+        @Override
+        public List<ExchangeInfo.ProtectionInfo> readFrom(LedgerView ledger) {
+            return ledger.listProtections(this);
+        }
+    }
+
     /** Lists the kill switches that are engaged. A member's user gets those that block one of the member's accounts. */
     record ListKillSwitches() implements LedgerRequest<List<ExchangeInfo.KillSwitchInfo>> {
         @Override

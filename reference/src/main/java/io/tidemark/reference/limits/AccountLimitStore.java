@@ -25,7 +25,7 @@ import org.agrona.DirectBuffer;
  * would otherwise hold them once for each of its replicas.
  */
 public final class AccountLimitStore {
-    /** A message ends after the account that reaches this length. The limits of one account take less than 35,000 bytes. */
+    /** A message ends after the account that reaches this length. The limits of one account take less than 30,000 bytes. */
     private static final int MESSAGE_TARGET_LENGTH = 16_000;
 
     private final NavigableMap<Integer, LimitLevels> levelsByAccount = new TreeMap<>();

@@ -1,6 +1,7 @@
 package io.tidemark.reference.limits;
 
 import io.tidemark.protocol.admin.AccountLimit.Kind;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import java.io.DataInput;
@@ -55,6 +56,12 @@ public final class LimitTable {
         return limit == NO_LIMIT ? rows[1 + kind.ordinal()] : limit;
     }
 
+    /** Returns the key of an order that was sent with {@code orderKey}. */
+    public int selectSelfMatchKey(int orderKey) {
+        long id = rows[1 + Kind.SELF_MATCH_ID.ordinal()];
+        return id == NO_LIMIT ? orderKey : SelfMatchKeys.createKey((int) id, SelfMatchKeys.cancelsIncoming(orderKey));
+    }
+
     public long getOwnLimit(Kind kind, int product) {
         int low = 0;
         int high = rows.length / ROW_LENGTH - 1;
@@ -100,15 +107,20 @@ public final class LimitTable {
         return rows[0] + rows[ROW_LENGTH - 1];
     }
 
-    /** Returns the stricter of each two values. */
+    /** Returns the stricter of each two values, and this table's self-match id if it has one. */
     LimitTable intersect(LimitTable other) {
         if (isEmpty() || other.isEmpty()) {
             return isEmpty() ? other : this;
         }
         var result = new Builder();
         IntStream.concat(IntStream.of(ALL_PRODUCTS), IntStream.concat(streamProducts(), other.streamProducts()))
-                .forEach(product -> COLUMNS.forEach(kind -> result.setLimit(
-                        kind, product, Math.min(getLimit(kind, product), other.getLimit(kind, product)))));
+                .forEach(product -> COLUMNS.stream()
+                        .filter(kind -> kind.isPerProduct() || product == ALL_PRODUCTS)
+                        .forEach(kind -> result.setLimit(
+                                kind, product, Math.min(getLimit(kind, product), other.getLimit(kind, product)))));
+        if (getLimit(Kind.SELF_MATCH_ID, ALL_PRODUCTS) != NO_LIMIT) {
+            result.setLimit(Kind.SELF_MATCH_ID, ALL_PRODUCTS, getLimit(Kind.SELF_MATCH_ID, ALL_PRODUCTS));
+        }
         if (allowedProducts == null || other.allowedProducts == null) {
             result.setAllowedProducts(allowedProducts == null ? other.allowedProducts : allowedProducts);
         } else {

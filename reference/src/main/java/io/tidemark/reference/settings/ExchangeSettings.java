@@ -21,6 +21,7 @@ import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.ReferenceDataCodec;
 import io.tidemark.reference.ReferenceUpdate;
 import io.tidemark.reference.limits.AccountLimitStore;
+import io.tidemark.reference.limits.OrderProtections;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
@@ -50,6 +51,7 @@ public final class ExchangeSettings {
     private final KillSwitches memberSwitches = new KillSwitches();
     private final UserStore users = new UserStore();
     private final AccountLimitStore accountLimits = new AccountLimitStore();
+    private final OrderProtections protections = new OrderProtections();
 
     /** The updates of the parts that precede the last one of a change. */
     private final List<ReferenceUpdate> pendingUpdates = new ArrayList<>();
@@ -86,6 +88,10 @@ public final class ExchangeSettings {
 
     public AccountLimitStore getAccountLimits() {
         return accountLimits;
+    }
+
+    public OrderProtections getProtections() {
+        return protections;
     }
 
     public UserStore getUsers() {
@@ -235,6 +241,7 @@ public final class ExchangeSettings {
         memberSwitches.writeSnapshot(output);
         users.writeSnapshot(output);
         accountLimits.writeSnapshot(output);
+        protections.writeSnapshot(output);
 
         Snapshots.writeEach(output, pendingUpdates, update -> update.writeTo(output));
     }
@@ -246,6 +253,7 @@ public final class ExchangeSettings {
         memberSwitches.readSnapshot(input);
         users.readSnapshot(input);
         accountLimits.readSnapshot(input);
+        protections.readSnapshot(input);
 
         Snapshots.readEach(input, () -> pendingUpdates.add(ReferenceUpdate.readFrom(input)));
     }

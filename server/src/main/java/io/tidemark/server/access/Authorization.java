@@ -125,6 +125,8 @@ public final class Authorization {
             return new Rule(READ_ACCOUNTS, query.member());
         } else if (request instanceof LedgerRequest.ListAccounts query) {
             return new Rule(READ_ACCOUNTS, query.member());
+        } else if (request instanceof LedgerRequest.ListProtections query) {
+            return new Rule(READ_ACCOUNTS, query.member());
         } else if (request instanceof LedgerRequest.LocateMember query) {
             return new Rule(READ_ACCOUNTS, query.member());
         } else if (request instanceof ArchiveQuery<?> query) {

@@ -22,7 +22,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  * Another user's account is reported as unknown, so that its existence is not revealed.
  */
 final class OrderChecker implements BatchIntake.RequestChecker {
-    private static final MessageShape NEW_ORDER = new MessageShape(new NewOrderDecoder());
+    private static final MessageShape NEW_ORDER = new MessageShape(
+            new NewOrderDecoder(),
+            NewOrderDecoder.selfMatchIdEncodingOffset(),
+            NewOrderDecoder.selfMatchIdSinceVersion());
     private static final MessageShape CANCEL = new MessageShape(new CancelOrderDecoder());
     private static final MessageShape REPLACE = new MessageShape(
             new ReplaceOrderDecoder(),

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class AuthorizationTest {
     private static final Map<String, Set<String>> REQUESTS = TestUsers.parseTable("""
             all | GetExchange, ListSpreads, GetLeaderTime, ListOrders, ListPositions, ListAccounts, LocateMember
-            all | ListFills, ListAccountProfits, ListSettledPositions
+            all | ListProtections, ListFills, ListAccountProfits, ListSettledPositions
             operator read_only member trader risk viewer | GetHeldFunds, ListFunds, GetStatement, ListTransfers
             operator member trader limited_trader risk | CancelAll, ListAwaitedGateways
             operator read_only risk | ListUsers, ListAccountLimits, ListKillSwitches, ListChanges, GetChange, GetLedgerTime
@@ -43,6 +43,7 @@ class AuthorizationTest {
             operator | SetMaxOrderQuantity, SetHalt, SetPriceLimits, AddListings, AddMember, AddAccounts, SetKillSwitch
             operator | SetCloseExemption, ReleaseGains, Settle, SetSpread, RemoveSpread, SetCalendarCharge
             operator | Liquidate, EnterTrade, TransferPosition, BustTrade, SetGroup
+            operator | SetPriceBand, SetMaxOrderValue, SetRateLimit
             nobody | ImportUsers
             """);
 

@@ -51,6 +51,10 @@ class RouteAuthorizationTest {
             operator risk | POST /members/{member}/account-limits
             operator read_only | GET /account-limits
             operator | POST /account-limits
+            all | GET /members/{member}/protections
+            operator read_only | GET /protections
+            operator | PUT /products/{product}/price-band, PUT /products/{product}/max-order-value, PUT /members/{member}/rate-limit
+            operator | DELETE /products/{product}/price-band, DELETE /products/{product}/max-order-value, DELETE /members/{member}/rate-limit
             operator risk | PUT /members/{member}/users/{user}/token, PUT /members/{member}/token
             operator risk | PUT /kill-switches/{scope}/{id}, GET /ledger-time
             operator read_only | GET /members, GET /users, GET /statements/{day}, GET /limits, GET /leads

@@ -97,7 +97,11 @@ class AccountLimitTest extends ScriptedTest {
         assertSucceeds(close);
 
         assertSucceeds(createLimits(
-                null, new AccountLimit.Update("A1", null, AccountLimit.Values.create(kind -> 0L, List.of()))));
+                null,
+                new AccountLimit.Update(
+                        "A1",
+                        null,
+                        AccountLimit.Values.create(kind -> kind == Kind.SELF_MATCH_ID ? 1L : 0L, List.of()))));
 
         assertSucceeds(createClosingSell(HEDGER, 4, "120"), createReplace(close, 6, "121"));
         assertThat(describeEvents(close)).containsExactly("accepted 4", "replaced 6");

@@ -11,6 +11,7 @@ import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.SelfMatchAction;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
@@ -42,14 +43,16 @@ class LimitsTest {
     static void startCluster() throws Exception {
         ReferenceDataBuilder builder =
                 ReferenceData.builder().addMember("ACME", "100000").addMember("OTHER", "100000");
-        for (String product : List.of("X", "Y")) {
+        for (String product : List.of("X", "Y", "Z")) {
             builder.addProduct(product, "0.1", "0", 500, 500)
                     .addContract(product + "1", product, 0, "10", "1", "100", "50", "150", "0", 1);
         }
         builder.addAccount("A1", "ACME", 0, "")
                 .addAccount("A2", "ACME", 1, "")
                 .addAccount("A3", "ACME", 0, "")
-                .addAccount("O1", "OTHER", 0, "");
+                .addAccount("O1", "OTHER", 0, "")
+                .addAccount("O2", "OTHER", 0, "")
+                .addAccount("O3", "OTHER", 1, "");
         cluster = TestCluster.start(directory, new Exchange(builder.build()), "--shards=1", "--nodes=3");
         apiNode = cluster.awaitLeader("ledger-0");
         tokenFile = directory.resolve("rita.token");
@@ -148,6 +151,45 @@ class LimitsTest {
             browser.saveScreenshot(Path.of("target", "console-limits.png"));
             assertThat(browser.takeErrors()).isEmpty();
         }
+    }
+
+    @Test
+    void protectionsBindFixAndJavaOrders() throws Exception {
+        runAsOperator("price-band", "Z", 5).assertSuccess();
+        runAsOperator("max-order-value", "Z", "3000").assertSuccess();
+        runAsOperator("rate-limit", "OTHER", 100_000).assertSuccess();
+        assertThat(runAsOperator("protections").assertSuccess())
+                .containsPattern("Z +5 +3000.00")
+                .containsPattern("OTHER +100000");
+        assertThat(runAsRita("protections").assertSuccess())
+                .containsPattern("Z +5")
+                .doesNotContain("OTHER");
+        assertThat(runAsRita("price-band", "Z", "none").errorOutput()).contains("requires the role operator");
+        try (FixClient trader = FixClient.logOn(cluster, 0, "OTHER", "QUOTER");
+                MemberClient client = MemberClient.connect(cluster.createMemberConfig("OTHER"), event -> {})) {
+            trader.sendMessage(MsgType.ORDER_SINGLE, "11=a|1=O2|55=Z1|54=2|40=2|38=1|44=94");
+            assertThat(trader.expectMessage("11=a|150=8|103=3").getString(Text.FIELD))
+                    .startsWith("price_band");
+            assertThat(placeBid(client, "O3", "Z1", 4)).isEqualTo(Reason.MAX_ORDER_VALUE);
+
+            trader.sendMessage(MsgType.ORDER_SINGLE, "11=b|1=O2|55=Z1|54=2|40=2|38=1|44=100|7928=42");
+            trader.expectMessage("11=b|150=0");
+            trader.sendMessage(MsgType.ORDER_SINGLE, "11=c|1=O2|55=Z1|54=1|40=2|38=1|44=100|7928=42|8000=N");
+            trader.expectMessage("11=c|150=0");
+            trader.expectMessage("11=c|150=4|58=self_match");
+            Order bid = Order.createLimit("O3", ++lastOrderId, "Z1", Side.BUY, 1, BigDecimal.valueOf(100));
+            client.placeOrder(bid.withSelfMatchPrevention(42, SelfMatchAction.CANCEL_RESTING))
+                    .get();
+            trader.expectMessage("11=b|150=4|58=self_match");
+
+            runAsOperator("max-order-value", "Z", "none").assertSuccess();
+            assertThat(placeBid(client, "O3", "Z1", 4)).isEqualTo(Reason.NONE);
+        }
+        ApiTestClient api = ApiTestClient.create(cluster, apiNode, UserRole.OPERATOR);
+        assertThat(api.readJson("/members/OTHER/protections")
+                        .at("/rows/1/requests_per_second")
+                        .asInt())
+                .isEqualTo(100_000);
     }
 
     private Reason placeBid(MemberClient client, String account, String contract, long quantity) throws Exception {

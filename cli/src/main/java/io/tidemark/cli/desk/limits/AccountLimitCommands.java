@@ -94,6 +94,13 @@ public final class AccountLimitCommands {
         @Nullable
         String closeOnly;
 
+        @Option(
+                names = "--self-match-id",
+                paramLabel = "ID",
+                description = "Its later orders never trade with those of its member that have this id.")
+        @Nullable
+        String selfMatchId;
+
         @Override
         List<AccountLimit.Update> createUpdates() {
             var texts = new LimitTexts();
@@ -120,7 +127,7 @@ public final class AccountLimitCommands {
                 index = "0",
                 paramLabel = "FILE",
                 description =
-                        "With the column account, and any of product, credit, products, max_order_quantity, max_order_value, max_long, max_short and close_only. An empty field keeps its limit.")
+                        "With the column account, and any of product, credit, products, max_order_quantity, max_order_value, max_long, max_short, close_only and self_match_id. An empty field keeps its limit.")
         Path file;
 
         @Override

@@ -28,7 +28,7 @@ final class AccountLimitFile {
 
     /** Other columns are ignored, unless their name suggests a limit that would then be missing. */
     private static final Pattern LIMIT_LIKE_NAME =
-            Pattern.compile("max|limit|cred|clos|prod|long|short|q(uanti)?ty|contract|symbol");
+            Pattern.compile("max|limit|cred|clos|prod|long|short|q(uanti)?ty|contract|symbol|match");
 
     private AccountLimitFile() {}
 

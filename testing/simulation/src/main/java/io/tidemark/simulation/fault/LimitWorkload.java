@@ -3,6 +3,7 @@ package io.tidemark.simulation.fault;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AccountLimit.Kind;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.reference.ReferenceData;
@@ -12,13 +13,14 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Sets and removes account limits that the workload reaches. It has its own random source, so the other draws stay the same. */
+/** Sets and removes account limits and order protections that the workload reaches. It has its own random source, so the other draws stay the same. */
 final class LimitWorkload {
     private static final int MAX_LOTS = 40;
 
     /** The repetitions are weights. */
     private static final List<Kind> KINDS = Stream.concat(
-                    Stream.of(Kind.values()), Stream.of(Kind.CREDIT, Kind.CREDIT, Kind.CREDIT))
+                    Stream.of(Kind.values()),
+                    Stream.of(Kind.CREDIT, Kind.CREDIT, Kind.CREDIT, Kind.SELF_MATCH_ID, Kind.SELF_MATCH_ID))
             .toList();
 
     private final RandomCluster cluster;
@@ -56,6 +58,15 @@ final class LimitWorkload {
                         row.owner(),
                         List.of(new AccountLimit.Update(row.account(), row.product(), null, List.of(Kind.values())))));
             }
+            for (ExchangeInfo.ProtectionInfo row :
+                    cluster.exchange.getLedger(0).listProtections(new LedgerRequest.ListProtections(null))) {
+                if (row.member() != null) {
+                    sendCommand(new Command.SetRateLimit(row.member(), null));
+                } else if (row.product() != null) {
+                    sendCommand(new Command.SetPriceBand(row.product(), null));
+                    sendCommand(new Command.SetMaxOrderValue(row.product(), null));
+                }
+            }
             cluster.exchange.waitUntilQuiescent();
         }
     }
@@ -66,8 +77,23 @@ final class LimitWorkload {
 
     private void sendRandomCommand() {
         if (isEnabled) {
-            sendCommand(drawAccountLimits(cluster.exchange.getReferenceData()));
+            ReferenceData data = cluster.exchange.getReferenceData();
+            sendCommand(random.nextInt(3) == 0 ? drawProtection(data) : drawAccountLimits(data));
         }
+    }
+
+    private Command drawProtection(ReferenceData data) {
+        String product = data.getProduct(random.nextInt(data.getProductCount())).name();
+        Long limit = random.nextInt(3) == 0 ? null : random.nextLong(1, 2 * MAX_LOTS);
+        return switch (random.nextInt(3)) {
+            case 0 -> new Command.SetPriceBand(product, limit);
+            case 1 ->
+                new Command.SetMaxOrderValue(
+                        product, limit == null ? null : limit * RandomWorkload.TYPICAL_LOT_MARGIN_CENTS);
+            default ->
+                new Command.SetRateLimit(
+                        data.getMember(random.nextInt(data.getMemberCount())).name(), limit);
+        };
     }
 
     private Command drawAccountLimits(ReferenceData data) {
@@ -93,6 +119,7 @@ final class LimitWorkload {
             case MAX_ORDER_VALUE ->
                 none.withLimit(kind, random.nextLong(2 * MAX_LOTS * RandomWorkload.TYPICAL_LOT_MARGIN_CENTS));
             case CLOSE_ONLY -> none.withCloseOnly(random.nextBoolean());
+            case SELF_MATCH_ID -> none.withLimit(kind, random.nextInt(1, 3));
             case PRODUCTS -> none.withProducts(List.of(product));
             default -> none.withLimit(kind, random.nextInt(MAX_LOTS));
         };

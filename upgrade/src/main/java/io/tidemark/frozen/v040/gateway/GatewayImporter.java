@@ -51,6 +51,7 @@ public final class GatewayImporter {
         getField(gateway, "shedder", LoadShedder.class).writeSnapshot(output);
         OrderSections.writeRelayedCancels(gateway, output);
         OrderSections.writeOversizedOrders(output);
+        output.writeInt(/* rateCharges */ 0);
         // AccountLimitCancels: no changed account and no change.
         output.writeInt(0);
         output.writeInt(0);

@@ -38,6 +38,9 @@ public final class SettingsSection {
         }
         writeUsers(settings.getTokenRegistry(), settings.getReferenceData(), output);
         output.writeInt(/* accountLimits */ 0);
+        output.writeInt(/* priceBands */ 0);
+        output.writeInt(/* maxOrderValues */ 0);
+        output.writeInt(/* rateLimits */ 0);
         List<?> pendingUpdates = getField(settings, "pendingUpdates", List.class);
         Snapshots.writeEach(output, pendingUpdates, update -> ((ReferenceUpdate) update).writeTo(output));
     }
