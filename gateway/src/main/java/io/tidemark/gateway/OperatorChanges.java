@@ -68,8 +68,10 @@ final class OperatorChanges {
             case AccountLimitUpdateDecoder.TEMPLATE_ID ->
                 cancels.limitCancels.onNewLimits(
                         core.settings.getAccountLimits().applyUpdate(buffer, offset));
-            case ProtectionUpdateDecoder.TEMPLATE_ID ->
-                core.settings.getProtections().applyUpdate(buffer, offset);
+            case ProtectionUpdateDecoder.TEMPLATE_ID -> {
+core.settings.getProtections().applyUpdate(buffer, offset);
+core.accounts.applyRateLimits();
+}
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);
                 closes.reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);

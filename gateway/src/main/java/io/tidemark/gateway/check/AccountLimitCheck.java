@@ -70,37 +70,27 @@ public final class AccountLimitCheck {
                 || usage.computeGrossMargin(account) + account.frozen + cents <= maxUse;
     }
 
-    private Reason checkTerms(Request request, LimitTable limits, int product, Requirement requirement) {
-        Reason violation = limits.checkOpening(product);
-        if (violation == Reason.NONE) {
-            violation = request.breach.checkLimit(
-                    limits.getLimit(Kind.MAX_ORDER_QUANTITY, product),
-                    0,
-                    requirement.openQuantity,
-                    Reason.ACCOUNT_ORDER_SIZE);
-        }
-        long maxValue = limits.getLimit(Kind.MAX_ORDER_VALUE, product);
-        return violation != Reason.NONE || maxValue == LimitTable.NO_LIMIT
-                ? violation
-                : request.breach.checkLimit(
-                        maxValue,
-                        0,
-                        contracts.computeOrderValue(requirement.contract, requirement.openQuantity, request.price),
-                        Reason.MAX_ORDER_VALUE);
-    }
+private Reason checkTerms(Request request, LimitTable limits, int product, Requirement requirement) {
+long value = limits.getLowestOrderValue() == LimitTable.NO_LIMIT ? 0 : contracts.computeOrderValue(requirement.contract, requirement.openQuantity, request.price);
+if (limits.isClearlyAllowed(product, requirement.openQuantity) && value <= limits.getLowestOrderValue()) {
+return Reason.NONE;
+}
+Reason violation = limits.checkOpening(product);
+if (violation == Reason.NONE) {
+violation = request.breach.checkLimit(limits.getLimit(Kind.MAX_ORDER_QUANTITY, product), 0, requirement.openQuantity, Reason.ACCOUNT_ORDER_SIZE);
+}
+return violation != Reason.NONE ? violation : request.breach.checkLimit(limits.getLimit(Kind.MAX_ORDER_VALUE, product), 0, value, Reason.MAX_ORDER_VALUE);
+}
 
-    private Reason checkPosition(
-            LimitBreach breach, AccountState account, LimitTable limits, int product, Requirement requirement) {
-        long limit = limits.getLimit(requirement.isBuy ? Kind.MAX_LONG : Kind.MAX_SHORT, product);
-        long lots = (long) requirement.lots * contracts.getWeight(requirement.contract);
-        return usage.computeLotsBound(account, requirement.isBuy) <= limit - lots
-                ? Reason.NONE
-                : breach.checkLimit(
-                        limit,
-                        usage.computeLots(account, product, requirement.isBuy),
-                        lots,
-                        Reason.ACCOUNT_POSITION_LIMIT);
-    }
+private Reason checkPosition(LimitBreach breach, AccountState account, LimitTable limits, int product, Requirement requirement) {
+long lots = (long) requirement.lots * contracts.getWeight(requirement.contract);
+long lotsBound = usage.computeLotsBound(account, requirement.isBuy);
+if (lotsBound <= limits.getLowestPositionLimit() - lots) {
+return Reason.NONE;
+}
+long limit = limits.getLimit(requirement.isBuy ? Kind.MAX_LONG : Kind.MAX_SHORT, product);
+return lotsBound <= limit - lots ? Reason.NONE : breach.checkLimit(limit, usage.computeLots(account, product, requirement.isBuy), lots, Reason.ACCOUNT_POSITION_LIMIT);
+}
 
     /** The close reserve counts at least as {@code rise}, because it follows the marks with a delay. */
     private Reason checkCredit(

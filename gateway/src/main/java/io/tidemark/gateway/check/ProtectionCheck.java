@@ -1,5 +1,6 @@
 package io.tidemark.gateway.check;
 
+import io.tidemark.reference.model.Contract;
 import static io.tidemark.reference.limits.LimitTable.NO_LIMIT;
 
 import io.tidemark.gateway.request.Request;
@@ -23,7 +24,7 @@ public final class ProtectionCheck {
 
     /** Returns the reason to reject, or {@code NONE}. */
     Reason checkNewOrder(Request request) {
-        if (request.isFromDesk()) {
+        if (!isActive() || request.isFromDesk()) {
             return Reason.NONE;
         }
         boolean isOutsideBand = request.price != Messages.NO_PRICE
@@ -31,7 +32,11 @@ public final class ProtectionCheck {
         return isOutsideBand ? Reason.PRICE_BAND : checkValue(request, request.contract, request.quantity);
     }
 
-    /** The order may be beyond a protection already, so a replace fails only for one that it exceeds further. */
+    boolean isActive() {
+return protections.getLowestPriceBand() != NO_LIMIT || protections.getLowestOrderValue() != NO_LIMIT;
+}
+
+/** The order may be beyond a protection already, so a replace fails only for one that it exceeds further. */
     Reason checkReplace(Request request, Order order, boolean canTradeMore) {
         if (canTradeMore && limitPrice(order.contract, order.isBuy, request.price) != request.price) {
             return Reason.PRICE_BAND;
@@ -48,27 +53,24 @@ public final class ProtectionCheck {
     }
 
     /** Returns the worst price up to {@code price} within the band. */
-    private long limitPrice(int contract, boolean isBuy, long price) {
-        long ticks = protections.getLimit(Kind.PRICE_BAND, contracts.getProduct(contract));
-        if (ticks == NO_LIMIT) {
-            return price;
-        }
-        long mark = contracts.getMark(contract);
-        long width = MarginMath.multiplySaturated(
-                ticks, contracts.getContract(contract).tickSize());
-        return (isBuy ? price - mark : mark - price) <= width
-                ? price
-                : contracts.getContract(contract).roundToward(isBuy ? mark + width : mark - width, mark);
-    }
+private long limitPrice(int contract, boolean isBuy, long price) {
+if (protections.getLowestPriceBand() == NO_LIMIT) {
+return price;
+}
+Contract terms = contracts.getContract(contract);
+long mark = contracts.getMark(contract);
+long distance = isBuy ? price - mark : mark - price;
+if (distance <= MarginMath.multiplySaturated(protections.getLowestPriceBand(), terms.tickSize())) {
+return price;
+}
+long width = MarginMath.multiplySaturated(protections.getLimit(Kind.PRICE_BAND, terms.product()), terms.tickSize());
+return distance <= width ? price : terms.roundToward(isBuy ? mark + width : mark - width, mark);
+}
 
-    private Reason checkValue(Request request, int contract, long openQuantity) {
-        long maxValue = protections.getLimit(Kind.MAX_ORDER_VALUE, contracts.getProduct(contract));
-        return maxValue == NO_LIMIT
-                ? Reason.NONE
-                : request.breach.checkLimit(
-                        maxValue,
-                        0,
-                        contracts.computeOrderValue(contract, openQuantity, request.price),
-                        Reason.MAX_ORDER_VALUE);
-    }
+private Reason checkValue(Request request, int contract, long openQuantity) {
+long value = protections.getLowestOrderValue() == NO_LIMIT ? 0 : contracts.computeOrderValue(contract, openQuantity, request.price);
+return value <= protections.getLowestOrderValue()
+? Reason.NONE
+: request.breach.checkLimit(protections.getLimit(Kind.MAX_ORDER_VALUE, contracts.getProduct(contract)), 0, value, Reason.MAX_ORDER_VALUE);
+}
 }

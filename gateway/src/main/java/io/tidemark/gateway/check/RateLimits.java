@@ -44,16 +44,16 @@ public final class RateLimits {
     /** Returns whether it has rejected the request. A reducing replace is exempt, like a cancel. */
     public boolean tryRejectRequest(Request request, AccountState account) {
         GatewayMember member = account.member;
-        long rate = protections.getLimit(OrderProtections.Kind.RATE_LIMIT, member.index);
-        if (rate == LimitTable.NO_LIMIT || validator.isReduction(request, account)) {
+        if (member.requestIntervalNs == 0 || validator.isReduction(request, account)) {
             return false;
         }
-        long chargeEndNs = Math.max(member.rateChargeEndNs, clock.getNowNs()) + SECOND_NS / rate;
+        long chargeEndNs = Math.max(member.rateChargeEndNs, clock.getNowNs()) + member.requestIntervalNs;
         if (chargeEndNs <= clock.getNowNs() + SECOND_NS) {
             member.rateChargeEndNs = chargeEndNs;
             return false;
         }
-        admission.rejectRequest(
+        long rate = protections.getLimit(OrderProtections.Kind.RATE_LIMIT, member.index);
+admission.rejectRequest(
                 request,
                 account,
                 request.breach.checkLimit(rate, /* used= */ rate, /* needed= */ 1, Reason.RATE_LIMIT));

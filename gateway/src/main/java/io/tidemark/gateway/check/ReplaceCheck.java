@@ -73,7 +73,7 @@ public final class ReplaceCheck {
         if (!engines.isResponsive(order.contract) && canTradeMore(request, order)) {
             return Outcome.denied(Reason.ENGINE_UNAVAILABLE);
         }
-        violation = protections.checkReplace(request, order, canTradeMore(request, order));
+        violation = protections.isActive() ? protections.checkReplace(request, order, canTradeMore(request, order)) : Reason.NONE;
         if (violation != Reason.NONE) {
             return Outcome.denied(violation);
         }

@@ -107,9 +107,7 @@ public final class RequestValidator {
     /** Returns whether the request only lowers the quantity of a live order. */
     public boolean isReduction(Request request, AccountState account) {
         Order order = request.isReplace ? orders.findOrder(account.index, request.orderId) : null;
-        return order != null
-                && request.quantity > order.filledQuantity
-                && versions.computeFigures(order).isReduction(request.quantity, request.price);
+        return order != null && request.quantity > order.filledQuantity && (order.firstPending != null || request.price == order.price) && versions.computeFigures(order).isReduction(request.quantity, request.price);
     }
 
     /** Returns whether the request closes a position that has no other live close or queued request, which bounds their number. */

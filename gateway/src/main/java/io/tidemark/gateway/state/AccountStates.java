@@ -1,5 +1,7 @@
 package io.tidemark.gateway.state;
 
+import io.tidemark.reference.limits.OrderProtections;
+import java.util.concurrent.TimeUnit;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Snapshots;
@@ -97,7 +99,8 @@ public final class AccountStates {
                 addAccount(account, referenceData.getAccountMember(account), referenceData.getAccountGroup(account));
             }
         }
-        for (AccountState account : accounts) {
+        applyRateLimits();
+for (AccountState account : accounts) {
             boolean hasKillSwitch = settings.isBlocked(account.index);
             account.isOnlyRegrouping = !hasKillSwitch && referenceData.isRegrouping(account.index);
             account.isBlocked = hasKillSwitch || account.isOnlyRegrouping;
@@ -107,7 +110,14 @@ public final class AccountStates {
         }
     }
 
-    /** Copies the account's limits from the settings. */
+    /** Copies the members' rate limits from the settings. */
+public void applyRateLimits() {
+for (GatewayMember member : members.values()) {
+member.requestIntervalNs = (int) (TimeUnit.SECONDS.toNanos(1) / settings.getProtections().getLimit(OrderProtections.Kind.RATE_LIMIT, member.index));
+}
+}
+
+/** Copies the account's limits from the settings. */
     public void applyLimits(AccountState account) {
         account.limits = settings.getAccountLimits().getLevels(account.index).computeEffectiveLimits();
     }

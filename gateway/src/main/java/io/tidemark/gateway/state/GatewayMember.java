@@ -34,7 +34,10 @@ public final class GatewayMember {
     /** Owned by {@code MassCancels}. */
     public long massCancelChargeEndNs;
 
-    /** Owned by {@code RateLimits}. */
+    /** A second divided by its rate limit, or 0 without one. */
+public int requestIntervalNs;
+
+/** Owned by {@code RateLimits}. */
     public long rateChargeEndNs;
 
     /** Owned by {@link OrderTable}. */

@@ -41,13 +41,50 @@ public final class LimitTable {
     /** Null allows all. */
     private final @Nullable BitSet allowedProducts;
 
-    private LimitTable(long[] rows, @Nullable BitSet allowedProducts) {
-        this.rows = rows;
-        this.allowedProducts = allowedProducts;
-    }
+    // A summary of the rows, so that an order far from all limits reads only this object.
+private final long credit;
+private final long lowestOrderValue;
+private final long lowestPositionLimit;
+private final int lowestOrderQuantity;
+private final int selfMatchId;
+
+/** Has the bit {@code product % 64} if the account may open in every such product below {@link #summarizedProductCount}. */
+private final long openableProducts;
+
+private final int summarizedProductCount;
+
+private LimitTable(long[] rows, @Nullable BitSet allowedProducts) {
+this.rows = rows;
+this.allowedProducts = allowedProducts;
+credit = findLowest(Kind.CREDIT);
+lowestOrderValue = findLowest(Kind.MAX_ORDER_VALUE);
+lowestPositionLimit = Math.min(findLowest(Kind.MAX_LONG), findLowest(Kind.MAX_SHORT));
+lowestOrderQuantity = (int) Math.min(Integer.MAX_VALUE, findLowest(Kind.MAX_ORDER_QUANTITY));
+selfMatchId = findLowest(Kind.SELF_MATCH_ID) == NO_LIMIT ? SelfMatchKeys.NONE : (int) findLowest(Kind.SELF_MATCH_ID);
+summarizedProductCount = allowedProducts == null ? Integer.MAX_VALUE : allowedProducts.length();
+long mask = findLowest(Kind.CLOSE_ONLY) == 0 ? 0 : -1;
+for (int product = 0; allowedProducts != null && product < summarizedProductCount; product++) {
+mask &= allowedProducts.get(product) ? -1 : ~(1L << product);
+}
+openableProducts = mask;
+}
+
+/** Returns true only if an opening order of {@code quantity} lots passes in {@code product}, apart from its value, position and credit. */
+public boolean isClearlyAllowed(int product, int quantity) {
+return quantity <= lowestOrderQuantity && product < summarizedProductCount && (openableProducts & (1L << product)) != 0;
+}
+
+public long getLowestOrderValue() {
+return lowestOrderValue;
+}
+
+/** Returns the lowest of any product and side. */
+public long getLowestPositionLimit() {
+return lowestPositionLimit;
+}
 
     public long getCredit() {
-        return rows[1 + Kind.CREDIT.ordinal()];
+        return credit;
     }
 
     /** Returns the product's own value, or else the default. Does not allocate. */
@@ -58,8 +95,7 @@ public final class LimitTable {
 
     /** Returns the key of an order that was sent with {@code orderKey}. */
     public int selectSelfMatchKey(int orderKey) {
-        long id = rows[1 + Kind.SELF_MATCH_ID.ordinal()];
-        return id == NO_LIMIT ? orderKey : SelfMatchKeys.createKey((int) id, SelfMatchKeys.cancelsIncoming(orderKey));
+        return selfMatchId == SelfMatchKeys.NONE ? orderKey : SelfMatchKeys.createKey(selfMatchId, SelfMatchKeys.cancelsIncoming(orderKey));
     }
 
     public long getOwnLimit(Kind kind, int product) {
@@ -102,9 +138,9 @@ public final class LimitTable {
         return equals(EMPTY);
     }
 
-    /** For prefetching: reads both ends of the defaults, and returns a meaningless sum. */
+    /** For prefetching: reads both ends of the summary, and returns a meaningless sum. */
     public long loadFields() {
-        return rows[0] + rows[ROW_LENGTH - 1];
+        return lowestOrderQuantity + summarizedProductCount;
     }
 
     /** Returns the stricter of each two values, and this table's self-match id if it has one. */
@@ -175,7 +211,15 @@ public final class LimitTable {
         return table.isEmpty() ? EMPTY : table;
     }
 
-    @Override
+    private long findLowest(Kind kind) {
+long lowest = NO_LIMIT;
+for (int index = 1 + kind.ordinal(); index < rows.length; index += ROW_LENGTH) {
+lowest = Math.min(lowest, rows[index]);
+}
+return lowest;
+}
+
+@Override
     public boolean equals(Object other) {
         return other instanceof LimitTable table
                 && Arrays.equals(rows, table.rows)

@@ -1,5 +1,6 @@
 package io.tidemark.reference.limits;
 
+import java.util.stream.LongStream;
 import static io.tidemark.reference.limits.LimitTable.NO_LIMIT;
 
 import io.tidemark.protocol.Messages;
@@ -29,7 +30,19 @@ public final class OrderProtections {
     /** By kind and subject. */
     private final long[][] limits = new long[Kind.values().length][0];
 
-    /** Returns {@link LimitTable#NO_LIMIT} unless it is set. */
+    // Of any product. An order within them reads no row.
+private long lowestPriceBand = NO_LIMIT;
+private long lowestOrderValue = NO_LIMIT;
+
+public long getLowestPriceBand() {
+return lowestPriceBand;
+}
+
+public long getLowestOrderValue() {
+return lowestOrderValue;
+}
+
+/** Returns {@link LimitTable#NO_LIMIT} unless it is set. */
     public long getLimit(Kind kind, int subject) {
         long[] row = limits[kind.ordinal()];
         return subject < row.length ? row[subject] : NO_LIMIT;
@@ -50,6 +63,7 @@ public final class OrderProtections {
     public void applyUpdate(DirectBuffer buffer, int offset) {
         ProtectionUpdateDecoder update = Messages.wrapDecoder(new ProtectionUpdateDecoder(), buffer, offset);
         setLimit(Kind.values()[update.kind()], update.subject(), update.maximum());
+updateLowestLimits();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -65,9 +79,15 @@ public final class OrderProtections {
         for (Kind kind : Kind.values()) {
             Snapshots.readEach(input, () -> setLimit(kind, input.readInt(), input.readLong()));
         }
+updateLowestLimits();
     }
 
-    private void setLimit(Kind kind, int subject, long limit) {
+    private void updateLowestLimits() {
+lowestPriceBand = LongStream.of(limits[Kind.PRICE_BAND.ordinal()]).min().orElse(NO_LIMIT);
+lowestOrderValue = LongStream.of(limits[Kind.MAX_ORDER_VALUE.ordinal()]).min().orElse(NO_LIMIT);
+}
+
+private void setLimit(Kind kind, int subject, long limit) {
         long[] row = limits[kind.ordinal()];
         if (subject >= row.length) {
             limits[kind.ordinal()] = Arrays.copyOf(row, 2 * subject + 1);

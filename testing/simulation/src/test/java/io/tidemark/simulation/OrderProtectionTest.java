@@ -69,7 +69,8 @@ class OrderProtectionTest extends ScriptedTest {
     @Test
     void rateLimitAllowsOneSecondsBurstAndSparesCancelsAndReductions() {
         var bid = createBuy(0, 5, "90");
-        assertSucceeds(bid, createCommand(new Command.SetRateLimit("M0", 4L)));
+        var cancelledBid = createBuy(0, 1, "90");
+assertSucceeds(bid, cancelledBid, createCommand(new Command.SetRateLimit("M0", 4L)));
 
         List<SimulatedRequest> requests = new ArrayList<>(Stream.<SimulatedRequest>generate(() -> createBuy(0, 1, "90"))
                 .limit(5)
@@ -77,7 +78,7 @@ class OrderProtectionTest extends ScriptedTest {
         requests.addAll(List.of(
                 createReplace(bid, 6, "90"),
                 createReplace(bid, 4, "90"),
-                createCancel(bid),
+                createCancel(cancelledBid),
                 createBuy(COUNTERPARTY_ON_GATEWAY_0, 1, "90")));
         List<Call> calls = requests.stream().map(exchange::sendRequest).toList();
         runForMs(300);
