@@ -69,9 +69,9 @@ final class OperatorChanges {
                 cancels.limitCancels.onNewLimits(
                         core.settings.getAccountLimits().applyUpdate(buffer, offset));
             case ProtectionUpdateDecoder.TEMPLATE_ID -> {
-core.settings.getProtections().applyUpdate(buffer, offset);
-core.accounts.applyRateLimits();
-}
+                core.settings.getProtections().applyUpdate(buffer, offset);
+                core.accounts.applyRateLimits();
+            }
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 CloseExemptionDecoder exemption = wrapDecoder(new CloseExemptionDecoder(), buffer, offset);
                 closes.reserves.getExits().setExempt(exemption.member(), exemption.exempt() == Flag.TRUE);

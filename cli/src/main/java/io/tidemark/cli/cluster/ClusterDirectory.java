@@ -6,6 +6,8 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
 import io.tidemark.protocol.wire.UserRole;
+import io.tidemark.recovery.directory.CopyLayout;
+import io.tidemark.recovery.directory.OutputDirectory;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.server.config.ClusterFiles;
@@ -40,7 +42,10 @@ public record ClusterDirectory(Path path, Topology topology) {
         return open(path);
     }
 
+    /** Refuses a backup, a standby, and what an interrupted recovery has left. */
     public static boolean isInitialized(Path path) {
+        OutputDirectory.checkIsComplete(path);
+        CopyLayout.checkIsNoCopy(path);
         return Files.exists(path.resolve(ClusterFiles.TOPOLOGY_FILE));
     }
 

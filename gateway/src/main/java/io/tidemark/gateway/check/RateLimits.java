@@ -7,7 +7,6 @@ import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.gateway.state.LogClock;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.reference.limits.LimitTable;
 import io.tidemark.reference.limits.OrderProtections;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -53,7 +52,7 @@ public final class RateLimits {
             return false;
         }
         long rate = protections.getLimit(OrderProtections.Kind.RATE_LIMIT, member.index);
-admission.rejectRequest(
+        admission.rejectRequest(
                 request,
                 account,
                 request.breach.checkLimit(rate, /* used= */ rate, /* needed= */ 1, Reason.RATE_LIMIT));

@@ -1,11 +1,10 @@
 package io.tidemark.gateway.state;
 
-import io.tidemark.reference.limits.OrderProtections;
-import java.util.concurrent.TimeUnit;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.limits.OrderProtections;
 import io.tidemark.reference.settings.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts whose home is this gateway, and their members. */
@@ -100,7 +100,7 @@ public final class AccountStates {
             }
         }
         applyRateLimits();
-for (AccountState account : accounts) {
+        for (AccountState account : accounts) {
             boolean hasKillSwitch = settings.isBlocked(account.index);
             account.isOnlyRegrouping = !hasKillSwitch && referenceData.isRegrouping(account.index);
             account.isBlocked = hasKillSwitch || account.isOnlyRegrouping;
@@ -111,13 +111,14 @@ for (AccountState account : accounts) {
     }
 
     /** Copies the members' rate limits from the settings. */
-public void applyRateLimits() {
-for (GatewayMember member : members.values()) {
-member.requestIntervalNs = (int) (TimeUnit.SECONDS.toNanos(1) / settings.getProtections().getLimit(OrderProtections.Kind.RATE_LIMIT, member.index));
-}
-}
+    public void applyRateLimits() {
+        for (GatewayMember member : members.values()) {
+            member.requestIntervalNs = (int) (TimeUnit.SECONDS.toNanos(1)
+                    / settings.getProtections().getLimit(OrderProtections.Kind.RATE_LIMIT, member.index));
+        }
+    }
 
-/** Copies the account's limits from the settings. */
+    /** Copies the account's limits from the settings. */
     public void applyLimits(AccountState account) {
         account.limits = settings.getAccountLimits().getLevels(account.index).computeEffectiveLimits();
     }

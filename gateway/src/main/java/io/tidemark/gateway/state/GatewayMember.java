@@ -35,9 +35,9 @@ public final class GatewayMember {
     public long massCancelChargeEndNs;
 
     /** A second divided by its rate limit, or 0 without one. */
-public int requestIntervalNs;
+    public int requestIntervalNs;
 
-/** Owned by {@code RateLimits}. */
+    /** Owned by {@code RateLimits}. */
     public long rateChargeEndNs;
 
     /** Owned by {@link OrderTable}. */

@@ -42,46 +42,49 @@ public final class LimitTable {
     private final @Nullable BitSet allowedProducts;
 
     // A summary of the rows, so that an order far from all limits reads only this object.
-private final long credit;
-private final long lowestOrderValue;
-private final long lowestPositionLimit;
-private final int lowestOrderQuantity;
-private final int selfMatchId;
+    private final long credit;
+    private final long lowestOrderValue;
+    private final long lowestPositionLimit;
+    private final int lowestOrderQuantity;
+    private final int selfMatchId;
 
-/** Has the bit {@code product % 64} if the account may open in every such product below {@link #summarizedProductCount}. */
-private final long openableProducts;
+    /** Has the bit {@code product % 64} if the account may open in every such product below {@link #summarizedProductCount}. */
+    private final long openableProducts;
 
-private final int summarizedProductCount;
+    private final int summarizedProductCount;
 
-private LimitTable(long[] rows, @Nullable BitSet allowedProducts) {
-this.rows = rows;
-this.allowedProducts = allowedProducts;
-credit = findLowest(Kind.CREDIT);
-lowestOrderValue = findLowest(Kind.MAX_ORDER_VALUE);
-lowestPositionLimit = Math.min(findLowest(Kind.MAX_LONG), findLowest(Kind.MAX_SHORT));
-lowestOrderQuantity = (int) Math.min(Integer.MAX_VALUE, findLowest(Kind.MAX_ORDER_QUANTITY));
-selfMatchId = findLowest(Kind.SELF_MATCH_ID) == NO_LIMIT ? SelfMatchKeys.NONE : (int) findLowest(Kind.SELF_MATCH_ID);
-summarizedProductCount = allowedProducts == null ? Integer.MAX_VALUE : allowedProducts.length();
-long mask = findLowest(Kind.CLOSE_ONLY) == 0 ? 0 : -1;
-for (int product = 0; allowedProducts != null && product < summarizedProductCount; product++) {
-mask &= allowedProducts.get(product) ? -1 : ~(1L << product);
-}
-openableProducts = mask;
-}
+    private LimitTable(long[] rows, @Nullable BitSet allowedProducts) {
+        this.rows = rows;
+        this.allowedProducts = allowedProducts;
+        credit = findLowest(Kind.CREDIT);
+        lowestOrderValue = findLowest(Kind.MAX_ORDER_VALUE);
+        lowestPositionLimit = Math.min(findLowest(Kind.MAX_LONG), findLowest(Kind.MAX_SHORT));
+        lowestOrderQuantity = (int) Math.min(Integer.MAX_VALUE, findLowest(Kind.MAX_ORDER_QUANTITY));
+        selfMatchId =
+                findLowest(Kind.SELF_MATCH_ID) == NO_LIMIT ? SelfMatchKeys.NONE : (int) findLowest(Kind.SELF_MATCH_ID);
+        summarizedProductCount = allowedProducts == null ? Integer.MAX_VALUE : allowedProducts.length();
+        long mask = findLowest(Kind.CLOSE_ONLY) == 0 ? 0 : -1;
+        for (int product = 0; allowedProducts != null && product < summarizedProductCount; product++) {
+            mask &= allowedProducts.get(product) ? -1 : ~(1L << product);
+        }
+        openableProducts = mask;
+    }
 
-/** Returns true only if an opening order of {@code quantity} lots passes in {@code product}, apart from its value, position and credit. */
-public boolean isClearlyAllowed(int product, int quantity) {
-return quantity <= lowestOrderQuantity && product < summarizedProductCount && (openableProducts & (1L << product)) != 0;
-}
+    /** Returns true only if an opening order of {@code quantity} lots passes in {@code product}, apart from its value, position and credit. */
+    public boolean isClearlyAllowed(int product, int quantity) {
+        return quantity <= lowestOrderQuantity
+                && product < summarizedProductCount
+                && (openableProducts & (1L << product)) != 0;
+    }
 
-public long getLowestOrderValue() {
-return lowestOrderValue;
-}
+    public long getLowestOrderValue() {
+        return lowestOrderValue;
+    }
 
-/** Returns the lowest of any product and side. */
-public long getLowestPositionLimit() {
-return lowestPositionLimit;
-}
+    /** Returns the lowest of any product and side. */
+    public long getLowestPositionLimit() {
+        return lowestPositionLimit;
+    }
 
     public long getCredit() {
         return credit;
@@ -95,7 +98,9 @@ return lowestPositionLimit;
 
     /** Returns the key of an order that was sent with {@code orderKey}. */
     public int selectSelfMatchKey(int orderKey) {
-        return selfMatchId == SelfMatchKeys.NONE ? orderKey : SelfMatchKeys.createKey(selfMatchId, SelfMatchKeys.cancelsIncoming(orderKey));
+        return selfMatchId == SelfMatchKeys.NONE
+                ? orderKey
+                : SelfMatchKeys.createKey(selfMatchId, SelfMatchKeys.cancelsIncoming(orderKey));
     }
 
     public long getOwnLimit(Kind kind, int product) {
@@ -212,14 +217,14 @@ return lowestPositionLimit;
     }
 
     private long findLowest(Kind kind) {
-long lowest = NO_LIMIT;
-for (int index = 1 + kind.ordinal(); index < rows.length; index += ROW_LENGTH) {
-lowest = Math.min(lowest, rows[index]);
-}
-return lowest;
-}
+        long lowest = NO_LIMIT;
+        for (int index = 1 + kind.ordinal(); index < rows.length; index += ROW_LENGTH) {
+            lowest = Math.min(lowest, rows[index]);
+        }
+        return lowest;
+    }
 
-@Override
+    @Override
     public boolean equals(Object other) {
         return other instanceof LimitTable table
                 && Arrays.equals(rows, table.rows)

@@ -1,6 +1,5 @@
 package io.tidemark.reference.limits;
 
-import java.util.stream.LongStream;
 import static io.tidemark.reference.limits.LimitTable.NO_LIMIT;
 
 import io.tidemark.protocol.Messages;
@@ -12,6 +11,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 
 /** The exchange's limits on single requests. A <em>subject</em> is the index of a product, or of a member for a rate limit. */
@@ -31,18 +31,18 @@ public final class OrderProtections {
     private final long[][] limits = new long[Kind.values().length][0];
 
     // Of any product. An order within them reads no row.
-private long lowestPriceBand = NO_LIMIT;
-private long lowestOrderValue = NO_LIMIT;
+    private long lowestPriceBand = NO_LIMIT;
+    private long lowestOrderValue = NO_LIMIT;
 
-public long getLowestPriceBand() {
-return lowestPriceBand;
-}
+    public long getLowestPriceBand() {
+        return lowestPriceBand;
+    }
 
-public long getLowestOrderValue() {
-return lowestOrderValue;
-}
+    public long getLowestOrderValue() {
+        return lowestOrderValue;
+    }
 
-/** Returns {@link LimitTable#NO_LIMIT} unless it is set. */
+    /** Returns {@link LimitTable#NO_LIMIT} unless it is set. */
     public long getLimit(Kind kind, int subject) {
         long[] row = limits[kind.ordinal()];
         return subject < row.length ? row[subject] : NO_LIMIT;
@@ -63,7 +63,7 @@ return lowestOrderValue;
     public void applyUpdate(DirectBuffer buffer, int offset) {
         ProtectionUpdateDecoder update = Messages.wrapDecoder(new ProtectionUpdateDecoder(), buffer, offset);
         setLimit(Kind.values()[update.kind()], update.subject(), update.maximum());
-updateLowestLimits();
+        updateLowestLimits();
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
@@ -79,15 +79,16 @@ updateLowestLimits();
         for (Kind kind : Kind.values()) {
             Snapshots.readEach(input, () -> setLimit(kind, input.readInt(), input.readLong()));
         }
-updateLowestLimits();
+        updateLowestLimits();
     }
 
     private void updateLowestLimits() {
-lowestPriceBand = LongStream.of(limits[Kind.PRICE_BAND.ordinal()]).min().orElse(NO_LIMIT);
-lowestOrderValue = LongStream.of(limits[Kind.MAX_ORDER_VALUE.ordinal()]).min().orElse(NO_LIMIT);
-}
+        lowestPriceBand = LongStream.of(limits[Kind.PRICE_BAND.ordinal()]).min().orElse(NO_LIMIT);
+        lowestOrderValue =
+                LongStream.of(limits[Kind.MAX_ORDER_VALUE.ordinal()]).min().orElse(NO_LIMIT);
+    }
 
-private void setLimit(Kind kind, int subject, long limit) {
+    private void setLimit(Kind kind, int subject, long limit) {
         long[] row = limits[kind.ordinal()];
         if (subject >= row.length) {
             limits[kind.ordinal()] = Arrays.copyOf(row, 2 * subject + 1);

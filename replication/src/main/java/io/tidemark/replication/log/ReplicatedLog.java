@@ -91,6 +91,9 @@ public interface ReplicatedLog extends Network.Listener {
 
     long getCommitIndex();
 
+    /** Opens a reader for a backup or a standby. It needs no closing. */
+    CommittedRecords openCommittedRecords();
+
     /**
      * Returns, on a leader, a clock time at or before the election of the leader that appended the last entry of an earlier term,
      * or {@link #UNKNOWN_TIME}.

@@ -70,7 +70,7 @@ class OrderProtectionTest extends ScriptedTest {
     void rateLimitAllowsOneSecondsBurstAndSparesCancelsAndReductions() {
         var bid = createBuy(0, 5, "90");
         var cancelledBid = createBuy(0, 1, "90");
-assertSucceeds(bid, cancelledBid, createCommand(new Command.SetRateLimit("M0", 4L)));
+        assertSucceeds(bid, cancelledBid, createCommand(new Command.SetRateLimit("M0", 4L)));
 
         List<SimulatedRequest> requests = new ArrayList<>(Stream.<SimulatedRequest>generate(() -> createBuy(0, 1, "90"))
                 .limit(5)

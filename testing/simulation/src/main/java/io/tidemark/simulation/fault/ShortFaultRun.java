@@ -6,6 +6,7 @@ import io.tidemark.replication.simulated.FaultInjector;
 import io.tidemark.replication.simulated.Scheduler;
 import io.tidemark.replication.simulated.SimulatedFault;
 import io.tidemark.simulation.SimulatedExchange;
+import io.tidemark.simulation.siteloss.SiteLossCheck;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -52,19 +53,25 @@ final class ShortFaultRun {
     void runFaults() {
 
         cluster.traceEvent("starting " + exchange.getLayout() + " with faults " + faults);
+        var siteLoss = new SiteLossCheck(exchange, cluster.calls);
+        int siteLossPhase = siteLoss.drawPhase(PHASE_COUNT);
         exchange.start();
         int maxFaultsPerPhase = faults.isEmpty() ? 0 : random.nextInt(1, 5);
         for (int phase = 0; phase < PHASE_COUNT; phase++) {
             if (random.nextInt(PHASE_COUNT) == 0) {
                 loseGateway();
             }
-            runPhase(
-                    cluster.drawDurationNs(Duration.ofMillis(1), Duration.ofSeconds(15)),
-                    random.nextInt(maxFaultsPerPhase + 1));
+            long durationNs = cluster.drawDurationNs(Duration.ofMillis(1), Duration.ofSeconds(15));
+            if (phase == siteLossPhase) {
+                siteLoss.scheduleCopies(durationNs);
+            }
+            runPhase(durationNs, random.nextInt(maxFaultsPerPhase + 1));
         }
         cluster.traceEvent("ending all faults");
         injector.healFaults();
         cluster.verifyRecovery();
+        cluster.traceEvent("recovering a second cluster from copies of the disks");
+        cluster.addCount(siteLoss.verifyRecovery(), 1);
     }
 
     /** Brings a gateway back at about the time of its fence, which independent faults rarely do. */

@@ -26,6 +26,7 @@ import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quickfix.field.MsgType;
 
 /** Starts this build on the directories that {@link FixtureRecorder} recorded with each release. */
@@ -66,6 +67,20 @@ class StoredDataTest {
             cluster.runCommand("cluster", "stop").assertSuccess();
             cluster.runCommand("audit").assertSuccess();
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0-killed", "0.2.0-killed-shared", "0.3.0-stopped", "0.4.0-upgraded"})
+    void coldBackupOfAReleaseIsRecovered(String name, @TempDir Path workDirectory) throws Exception {
+        Path fixture = Fixtures.LOADED_DIRECTORY.resolve(name + ".zip");
+        Path backup = Fixtures.restoreCluster(fixture, workDirectory.resolve("backup"))
+                .path();
+        Path recovered = workDirectory.resolve("recovered");
+
+        CommandResult.runCommand("cluster", "recover", "--from", backup, "--data", recovered)
+                .assertSuccess();
+
+        CommandResult.runCommand("audit", "--data", recovered).assertSuccess();
     }
 
     private static void checkLedger(TestCluster cluster) throws IOException {
