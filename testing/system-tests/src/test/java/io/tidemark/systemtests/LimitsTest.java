@@ -90,8 +90,10 @@ class LimitsTest {
             assertThat(placeBid(client, "A2", "Y1", 4)).isEqualTo(Reason.ACCOUNT_POSITION_LIMIT);
             runAsRita("account-limit", "A2", "--product=Y", "--max-long=none").assertSuccess();
             assertThat(placeBid(client, "A2", "Y1", 4)).isEqualTo(Reason.NONE);
-            runAsRita("account-limit", "A2", "--close-only").assertSuccess();
+            runAsRita("account-limit", "--close-only", "A2").assertSuccess();
             assertThat(client.getQueries().listOrders("ACME", "A2")).isEmpty();
+            runAsRita("account-limit", "A2", "--close-only=false").assertSuccess();
+            assertThat(placeBid(client, "A2", "Y1", 1)).isEqualTo(Reason.NONE);
         }
         assertThat(runAsRita("account-limits").assertSuccess())
                 .containsPattern("A1 +exchange +500.00")

@@ -15,8 +15,10 @@ import io.tidemark.server.api.LimitRoutes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Stack;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -40,6 +42,17 @@ public final class AccountLimitCommands {
         public final void runCommand(ApiClient client) throws IOException {
             var body = new LimitRoutes.UpdatesBody(createUpdates());
             sendChange(client, "POST", formatLimitPath(client.findMember(owner)), body);
+        }
+    }
+
+    /** Leaves the next argument alone unless it is a value of the flag, since it may be the account. */
+    static final class FlagConsumer implements CommandLine.IParameterConsumer {
+        @Override
+        @SuppressWarnings("JdkObsolete") // The interface prescribes a Stack.
+        public void consumeParameters(
+                Stack<String> arguments, CommandLine.Model.ArgSpec option, CommandLine.Model.CommandSpec command) {
+            boolean hasValue = !arguments.isEmpty() && arguments.peek().matches("(?i)true|false|yes|no|none");
+            option.setValue(hasValue ? arguments.pop() : "true");
         }
     }
 
@@ -88,8 +101,8 @@ public final class AccountLimitCommands {
         @Option(
                 names = "--close-only",
                 arity = "0..1",
-                fallbackValue = "true",
-                paramLabel = "true|false",
+                parameterConsumer = FlagConsumer.class,
+                paramLabel = "true|false|none",
                 description = "Reject its opening orders.")
         @Nullable
         String closeOnly;
