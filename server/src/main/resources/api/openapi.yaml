@@ -424,6 +424,36 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /account-limits/dry-run:
+    post:
+      operationId: checkAccountLimits
+      summary: Validate a change of account limits without making it
+      tags: [operator]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountLimitUpdates' } } }
+      responses:
+        '200':
+          description: The change is valid
+          content:
+            application/json: { schema: { type: object, required: [account_count], properties: { account_count: { type: integer } } } }
+        default: { $ref: '#/components/responses/Error' }
+  /members/{member}/account-limits/dry-run:
+    post:
+      operationId: checkMemberAccountLimits
+      summary: Validate a change of account limits without making it
+      tags: [risk]
+      parameters:
+        - $ref: '#/components/parameters/member'
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/AccountLimitUpdates' } } }
+      responses:
+        '200':
+          description: The change is valid
+          content:
+            application/json: { schema: { type: object, required: [account_count], properties: { account_count: { type: integer } } } }
+        default: { $ref: '#/components/responses/Error' }
   /protections:
     get:
       operationId: listProtections
@@ -1335,7 +1365,7 @@ components:
       properties:
         updates:
           type: array
-          maxItems: 100000
+          maxItems: 2000
           items:
             description: Keeps the limits that it neither sets nor removes.
             type: object

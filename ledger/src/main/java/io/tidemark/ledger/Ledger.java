@@ -1,5 +1,6 @@
 package io.tidemark.ledger;
 
+import io.tidemark.control.limits.AccountLimitPlanner;
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
 import io.tidemark.control.limits.AccountLimitReport;
@@ -729,7 +730,12 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         return new ProtectionReport(shard.getReferenceData(), shard.settings.getProtections()).listRows(query.member());
     }
 
-    /** Returns the limits of all accounts if this is shard 0, for reads only. */
+    @Override
+public int checkAccountLimits(LedgerRequest.CheckAccountLimits query) {
+return new AccountLimitPlanner(shard.settings, query.command()).countAccounts();
+}
+
+/** Returns the limits of all accounts if this is shard 0, for reads only. */
     public AccountLimitStore getAccountLimits() {
         return shard.settings.getAccountLimits();
     }

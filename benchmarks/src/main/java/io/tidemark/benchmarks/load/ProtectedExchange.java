@@ -17,7 +17,7 @@ public final class ProtectedExchange {
     public static final String DESCRIPTION =
             "Set limits and a self-match id on every account, and all order protections. None but the self-match ids binds.";
 
-    private static final int ACCOUNTS_PER_COMMAND = 10_000;
+    
     private static final long MAX_REQUESTS_PER_SECOND = 1_000_000;
 
     private ProtectedExchange() {}
@@ -41,9 +41,9 @@ public final class ProtectedExchange {
             commands.add(new Command.SetRateLimit(data.getMember(member).name(), MAX_REQUESTS_PER_SECOND));
             valuesByMember.add(createValues(data, member).withProducts(products));
         }
-        for (int start = 0; start < data.getAccountCount(); start += ACCOUNTS_PER_COMMAND) {
+        for (int start = 0; start < data.getAccountCount(); start += AccountLimit.MAX_UPDATE_COUNT) {
             List<AccountLimit.Update> updates = IntStream.range(
-                            start, Math.min(start + ACCOUNTS_PER_COMMAND, data.getAccountCount()))
+                            start, Math.min(start + AccountLimit.MAX_UPDATE_COUNT, data.getAccountCount()))
                     .mapToObj(account -> new AccountLimit.Update(
                             data.getAccountName(account),
                             null,

@@ -306,7 +306,12 @@ public final class RiskDesk extends MemberQueries {
                 .requireComplete();
     }
 
-    /** Lists the limits of both levels: of {@code account}, of all accounts of {@code member}, or of all members if both are null. */
+    /** Throws an {@code InvalidInputException} if {@code command} is invalid, and otherwise returns the number of its accounts. Changes nothing. */
+public int checkAccountLimits(Command.SetAccountLimits command) throws IOException {
+return calls.callAuthority(new LedgerRequest.CheckAccountLimits(command));
+}
+
+/** Lists the limits of both levels: of {@code account}, of all accounts of {@code member}, or of all members if both are null. */
     public List<AccountLimit.Row> listAccountLimits(@Nullable String member, @Nullable String account)
             throws IOException {
         return calls.readPages(

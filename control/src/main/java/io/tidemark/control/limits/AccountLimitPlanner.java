@@ -63,7 +63,11 @@ public final class AccountLimitPlanner {
                 .toList();
     }
 
-    /** Returns the gateways of the accounts. */
+    public int countAccounts() {
+return levelsByGateway.values().stream().mapToInt(Map::size).sum();
+}
+
+/** Returns the gateways of the accounts. */
     public BitSet getGateways() {
         var gateways = new BitSet();
         levelsByGateway.keySet().forEach(gateways::set);

@@ -1,5 +1,6 @@
 package io.tidemark.protocol.admin;
 
+import io.tidemark.protocol.base.InvalidInputException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tidemark.protocol.Money;
@@ -10,7 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The limits of an account. The exchange and the account's member each have their own, and the stricter value binds. */
 public final class AccountLimit {
-    /** The ordinals are stored. */
+    /** Of one command. Shard 0 applies it in one log entry, which must take far less than the election timeout. */
+public static final int MAX_UPDATE_COUNT = 2_000;
+
+/** The ordinals are stored. */
     public enum Kind {
         /** In cents: the account's margin requirement, plus what its orders freeze. */
         CREDIT,
@@ -116,4 +120,11 @@ public final class AccountLimit {
             Values limits) {}
 
     private AccountLimit() {}
+
+/** {@code updates} is null if the JSON omits it, which {@link AdminJson#read} reports. */
+static void checkUpdateCount(@Nullable List<Update> updates) {
+if (updates != null && updates.size() > MAX_UPDATE_COUNT) {
+throw new InvalidInputException("updates has " + updates.size() + " rows, and the maximum is " + MAX_UPDATE_COUNT);
+}
+}
 }

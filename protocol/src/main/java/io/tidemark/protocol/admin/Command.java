@@ -224,8 +224,8 @@ public sealed interface Command {
     record SetAccountLimits(@Nullable String member, List<AccountLimit.Update> updates)
             implements Command, MemberScoped {
         public SetAccountLimits {
-            checkRowCount("updates", updates);
-        }
+AccountLimit.checkUpdateCount(updates);
+}
     }
 
     /** Binds later orders and replaces. A value that is null removes the protection. */

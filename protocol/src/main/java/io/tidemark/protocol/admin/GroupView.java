@@ -75,6 +75,8 @@ public interface GroupView {
 
         Page<UserInfo> listUsers(LedgerRequest.ListUsers query);
 
+int checkAccountLimits(LedgerRequest.CheckAccountLimits query);
+
         List<ExchangeInfo.ProtectionInfo> listProtections(LedgerRequest.ListProtections query);
 
         Page<AccountLimit.Row> listAccountLimits(LedgerRequest.ListAccountLimits query);

@@ -185,7 +185,15 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
-    /** Lists the account limits of both levels. Null selects all members, or all accounts of {@code member}. */
+    /** Validates {@code command}, and returns the number of its accounts. Changes nothing. */
+record CheckAccountLimits(Command.SetAccountLimits command) implements LedgerRequest<Integer> {
+@Override
+public Integer readFrom(LedgerView ledger) {
+return ledger.checkAccountLimits(this);
+}
+}
+
+/** Lists the account limits of both levels. Null selects all members, or all accounts of {@code member}. */
     record ListAccountLimits(
             @Nullable String member, @Nullable String account, Page.Cursor start)
             implements MemberQuery<Page<AccountLimit.Row>> {

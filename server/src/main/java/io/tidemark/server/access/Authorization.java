@@ -93,7 +93,9 @@ public final class Authorization {
             return new Rule(CANCEL_ALL, cancel.member());
         } else if (request instanceof LedgerRequest.ListAccountLimits query) {
             return new Rule(READ_CONTROLS, query.member());
-        } else if (request instanceof LedgerRequest.ListUsers query) {
+        } else if (request instanceof LedgerRequest.CheckAccountLimits query) {
+return findCommandRule(query.command());
+} else if (request instanceof LedgerRequest.ListUsers query) {
             return new Rule(READ_CONTROLS, query.member());
         } else if (request instanceof LedgerRequest.GetChange
                 || request instanceof LedgerRequest.ListChanges

@@ -1,5 +1,6 @@
 package io.tidemark.server.api;
 
+import java.util.Map;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.tidemark.client.desk.ClusterPage;
@@ -39,7 +40,9 @@ public final class LimitRoutes {
                 "/members/{member}/account-limits",
                 Permission.MANAGE_MEMBER,
                 call -> setLimits(call, call.getMember()));
-        api.addQuery(
+        api.addChange("POST", "/account-limits/dry-run", call -> checkLimits(call, /* member= */ null));
+api.addChange("POST", "/members/{member}/account-limits/dry-run", Permission.MANAGE_MEMBER, call -> checkLimits(call, call.getMember()));
+api.addQuery(
                 "/protections",
                 Permission.READ_EXCHANGE,
                 call -> QueryRoutes.createList(call.getDesk().listProtections(null)));
@@ -97,4 +100,9 @@ public final class LimitRoutes {
                 new Command.SetAccountLimits(
                         member, call.readBody(UpdatesBody.class).updates()));
     }
+
+private static Response checkLimits(ApiCall call, @Nullable String member) throws IOException {
+var command = new Command.SetAccountLimits(member, call.readBody(UpdatesBody.class).updates());
+return Response.createJson(HTTP_OK, Map.of("account_count", call.getDesk().checkAccountLimits(command)));
+}
 }

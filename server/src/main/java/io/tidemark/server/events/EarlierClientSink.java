@@ -52,7 +52,7 @@ public final class EarlierClientSink implements FrameSink {
         return copy == null ? sink.send(buffer, offset, length) : sink.send(copy, 0, length);
     }
 
-    private static Reason toEarlierReason(Reason reason) {
+    public static Reason toEarlierReason(Reason reason) {
         return switch (reason) {
             case LIQUIDATION, TRADE_BUSTED, TRADE_ENTERED, POSITION_TRANSFERRED, ACCOUNT_REGROUPED, SELF_MATCH ->
                 Reason.CANCEL_REQUESTED;

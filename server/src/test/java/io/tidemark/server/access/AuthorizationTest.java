@@ -32,6 +32,7 @@ class AuthorizationTest {
             all | ListProtections, ListFills, ListAccountProfits, ListSettledPositions
             operator read_only member trader risk viewer | GetHeldFunds, ListFunds, GetStatement, ListTransfers
             operator member trader limited_trader risk | CancelAll, ListAwaitedGateways
+            operator risk | CheckAccountLimits
             operator read_only risk | ListUsers, ListAccountLimits, ListKillSwitches, ListChanges, GetChange, GetLedgerTime
             operator read_only | GetCounters, GetActivity, ListCreditChecks, GetIdleLots, ListWorkingLots, GetEngineProgress
             operator read_only | GetTransfer, FindTrade, ListLimits, ListStatements, PreviewSettlement, ListLeads, GetLedgerProgress

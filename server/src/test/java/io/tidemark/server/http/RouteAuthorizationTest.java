@@ -49,9 +49,9 @@ class RouteAuthorizationTest {
             operator read_only risk | GET /members/{member}/users, GET /kill-switches, GET /changes, GET /changes/{key}
             operator risk | POST /members/{member}/users, PUT /members/{member}/users/{user}, DELETE /members/{member}/users/{user}
             operator read_only risk | GET /members/{member}/account-limits
-            operator risk | POST /members/{member}/account-limits
+            operator risk | POST /members/{member}/account-limits, POST /members/{member}/account-limits/dry-run
             operator read_only | GET /account-limits
-            operator | POST /account-limits
+            operator | POST /account-limits, POST /account-limits/dry-run
             all | GET /members/{member}/protections
             operator read_only | GET /protections
             operator | PUT /products/{product}/price-band, PUT /products/{product}/max-order-value, PUT /members/{member}/rate-limit

@@ -1,5 +1,7 @@
 package io.tidemark.systemtests;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,7 +33,9 @@ import quickfix.field.Text;
 
 /** Account limits and order protections on real processes, through every interface. Each test has its own accounts. */
 class LimitsTest {
-    @TempDir
+    private static final int BULK_ACCOUNT_COUNT = AccountLimit.MAX_UPDATE_COUNT + 1;
+
+@TempDir
     static Path directory;
 
     private static TestCluster cluster;
@@ -53,7 +57,8 @@ class LimitsTest {
                 .addAccount("O1", "OTHER", 0, "")
                 .addAccount("O2", "OTHER", 0, "")
                 .addAccount("O3", "OTHER", 1, "");
-        cluster = TestCluster.start(directory, new Exchange(builder.build()), "--shards=1", "--nodes=3");
+        IntStream.range(0, BULK_ACCOUNT_COUNT).forEach(index -> builder.addAccount("B" + index, "ACME", index % 2, ""));
+cluster = TestCluster.start(directory, new Exchange(builder.build()), "--shards=1", "--nodes=3");
         apiNode = cluster.awaitLeader("ledger-0");
         tokenFile = directory.resolve("rita.token");
         runAsOperator("add-user", "rita", "--member=ACME", "--role=risk", "--token-output", tokenFile)
@@ -135,6 +140,20 @@ class LimitsTest {
     }
 
     @Test
+void longFileAppliesInPartsUnlessAnyRowIsInvalid() throws Exception {
+String rows = IntStream.range(0, BULK_ACCOUNT_COUNT).mapToObj(index -> "B" + index + ",1000\n").collect(Collectors.joining("", "account,credit\n", ""));
+Path file = Files.writeString(directory.resolve("long.csv"), rows + "O1,1000\n");
+
+assertThat(runAsRita("import-account-limits", file).errorOutput()).contains("has no account 'O1'");
+assertThat(runAsRita("account-limits").assertSuccess()).doesNotContain("B0");
+
+Files.writeString(file, rows);
+assertThat(runAsRita("import-account-limits", file, "--key=long").assertSuccess()).startsWith("Set the limits of 2001 accounts in 2 parts: completed");
+assertThat(runAsRita("import-account-limits", file, "--key=long").assertSuccess()).containsIgnoringCase("repetition");
+assertThat(runAsRita("account-limits").assertSuccess().lines().filter(line -> line.startsWith("B"))).hasSize(BULK_ACCOUNT_COUNT);
+}
+
+@Test
     void riskUserSetsALimitInTheConsole() throws Exception {
         try (var browser = new Browser(directory.resolve("profile"))) {
             browser.openPage("http://" + apiNode.httpAddress());

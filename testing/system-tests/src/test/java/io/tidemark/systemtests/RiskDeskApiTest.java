@@ -454,8 +454,8 @@ class RiskDeskApiTest {
     private static void checkRoles(String method, String template, String leastRole) throws Exception {
         String path = template.replace("{member}", "FIRST").replaceAll("\\{\\w+}", "1");
         new ApiTestClient(nodes.get(0), "", Map.of()).expectStatus(401, method, path, "");
-        // A removal needs no body, so it reaches the ledger.
-        List<Integer> permittedStatuses = method.equals("DELETE") ? List.of(422) : List.of(200, 400, 404);
+        // A removal needs no body, so it reaches the ledger. Only that of a rate limit names nothing unknown.
+List<Integer> permittedStatuses = method.equals("DELETE") ? List.of(path.endsWith("/rate-limit") ? 200 : 422) : List.of(200, 400, 404);
         boolean isAllowed = false;
         for (UserRole role : List.of(UserRole.MEMBER, UserRole.READ_ONLY, UserRole.OPERATOR)) {
             isAllowed |= Codes.getCode(role).equals(leastRole.replace("risk", "read_only"));

@@ -25,11 +25,14 @@ public abstract class ChangeCommand extends ApiCommand {
         reportChange(sendKeyedChange("--key", key, () -> requestChange(client, method, path, body)));
     }
 
-    protected final JsonNode requestChange(ApiClient client, String method, String path, Object body)
-            throws IOException {
-        return client.sendChange(
-                method, path, ChangeRoutes.checkKey("--key", key), body, decision.createHeaders(client));
-    }
+    protected final JsonNode requestChange(ApiClient client, String method, String path, Object body) throws IOException {
+return requestChange(client, method, path, body, /* keySuffix= */ "");
+}
+
+/** Each part of a change in several parts needs its own {@code keySuffix}. */
+protected final JsonNode requestChange(ApiClient client, String method, String path, Object body, String keySuffix) throws IOException {
+return client.sendChange(method, path, ChangeRoutes.checkKey("--key", key + keySuffix), body, decision.createHeaders(client));
+}
 
     /** Prints {@code change}, and throws unless it is in force everywhere. */
     protected final void reportChange(JsonNode change) throws IOException {

@@ -1,5 +1,10 @@
 package io.tidemark.cli.desk.limits;
 
+import io.tidemark.protocol.admin.AdminJson;
+import java.util.ArrayList;
+import io.tidemark.cli.io.CommandFailedException;
+import java.util.LinkedHashMap;
+import io.tidemark.cli.desk.api.Repetitions;
 import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
 import io.tidemark.cli.desk.api.ApiClient;
@@ -26,7 +31,10 @@ import tools.jackson.databind.JsonNode;
 
 /** The commands that set and list account limits. */
 public final class AccountLimitCommands {
-    private AccountLimitCommands() {}
+    /** In bytes. A risk user's request may have twice as many. */
+private static final int MAX_PART_LENGTH = 500_000;
+
+private AccountLimitCommands() {}
 
     abstract static class UpdateCommand extends ChangeCommand {
         @Option(
@@ -40,9 +48,36 @@ public final class AccountLimitCommands {
 
         @Override
         public final void runCommand(ApiClient client) throws IOException {
-            var body = new LimitRoutes.UpdatesBody(createUpdates());
-            sendChange(client, "POST", formatLimitPath(client.findMember(owner)), body);
-        }
+            List<LimitRoutes.UpdatesBody> parts = splitUpdates(createUpdates());
+String path = formatLimitPath(client.findMember(owner));
+if (parts.size() == 1) {
+sendChange(client, "POST", path, parts.get(0));
+return;
+}
+int accountCount = 0;
+for (LimitRoutes.UpdatesBody part : parts) {
+accountCount += client.sendChange("POST", path + "/dry-run", key, part).get("account_count").asInt();
+}
+sendParts(client, path, parts, accountCount);
+}
+
+/** The response to a part that waits for a gateway comes after a timeout, and the later parts are still sent. */
+private void sendParts(ApiClient client, String path, List<LimitRoutes.UpdatesBody> parts, int accountCount) throws IOException {
+List<JsonNode> changes = new ArrayList<>();
+for (LimitRoutes.UpdatesBody part : parts) {
+try {
+changes.add(sendKeyedChange("--key", key, () -> requestChange(client, "POST", path, part, "." + (changes.size() + 1))));
+} catch (InvalidInputException | CommandFailedException error) {
+throw new CommandFailedException(error.getMessage() + "; only the accounts that precede " + part.updates().get(0).account() + " in the file have their new limits");
+}
+}
+for (JsonNode change : changes) {
+if (!change.get("status").asString().equals("completed")) {
+throw new IOException("the change is committed but still " + change.get("detail").asString() + "; to wait again, repeat the command with --key " + key);
+}
+}
+printResult(changes, Repetitions.formatPrefix(changes.get(changes.size() - 1)) + "Set the limits of " + accountCount + " accounts in " + parts.size() + " parts: completed");
+}
     }
 
     /** Leaves the next argument alone unless it is a value of the flag, since it may be the account. */
@@ -134,7 +169,7 @@ public final class AccountLimitCommands {
         }
     }
 
-    @Command(name = "import-account-limits", description = "Set all account limits of a CSV file, or none.")
+    @Command(name = "import-account-limits", description = "Set the account limits of a CSV file. A file with an error changes nothing.")
     public static final class ImportAccountLimits extends UpdateCommand {
         @Parameters(
                 index = "0",
@@ -190,4 +225,20 @@ public final class AccountLimitCommands {
     private static String formatLimitPath(@Nullable String member) {
         return member == null ? "/account-limits" : formatPath("members", member, "account-limits");
     }
+
+/** Keeps each account's updates in one part. */
+private static List<LimitRoutes.UpdatesBody> splitUpdates(List<AccountLimit.Update> updates) {
+List<List<AccountLimit.Update>> parts = new ArrayList<>(List.of(new ArrayList<>()));
+int partLength = 0;
+for (List<AccountLimit.Update> rows : updates.stream().collect(Collectors.groupingBy(AccountLimit.Update::account, LinkedHashMap::new, Collectors.toList())).values()) {
+int length = AdminJson.write(rows).length;
+if (partLength > 0 && (partLength + length > MAX_PART_LENGTH || parts.get(parts.size() - 1).size() + rows.size() > AccountLimit.MAX_UPDATE_COUNT)) {
+parts.add(new ArrayList<>());
+partLength = 0;
+}
+parts.get(parts.size() - 1).addAll(rows);
+partLength += length;
+}
+return parts.stream().map(LimitRoutes.UpdatesBody::new).toList();
+}
 }

@@ -30,7 +30,9 @@ final class AccountLimitFile {
     private static final Pattern LIMIT_LIKE_NAME =
             Pattern.compile("max|limit|cred|clos|prod|long|short|q(uanti)?ty|contract|symbol|match");
 
-    private AccountLimitFile() {}
+    private static final int MAX_ROW_COUNT = 1_000_000;
+
+private AccountLimitFile() {}
 
     static List<AccountLimit.Update> readUpdates(Path file) {
         List<AccountLimit.Update> updates = new ArrayList<>();
@@ -46,7 +48,7 @@ final class AccountLimitFile {
             csv.forEachRow(() -> {
                 Optional.ofNullable(readRow(name -> Objects.requireNonNull(columns.get(name))))
                         .ifPresent(updates::add);
-                Bounds.checkRange("the row count", updates.size(), 0, Command.MAX_ROW_COUNT);
+                Bounds.checkRange("the row count", updates.size(), 0, MAX_ROW_COUNT);
             });
         });
         if (updates.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.tidemark.systemtests.compatibility;
 
+import io.tidemark.server.events.EarlierClientSink;
+import io.tidemark.protocol.wire.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.systemtests.TestCluster;
@@ -14,9 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client of release 0.4.0, from its frozen classes, against a cluster of this build. */
 class PreviousClientTest {
-    /** A node replaces these for that client, which {@link ClientProgramV040} checks. */
-    private static final Set<String> CORRECTION_REASONS =
-            Set.of("LIQUIDATION", "TRADE_BUSTED", "TRADE_ENTERED", "POSITION_TRANSFERRED", "ACCOUNT_REGROUPED");
+    
 
     @Test
     void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Throwable {
@@ -25,12 +25,12 @@ class PreviousClientTest {
         }
     }
 
-    /** That client's decoder throws on an unknown value, so a new one may reach it only once its member uses a new feature. */
+    /** That client's decoder throws on an unknown value, so a node replaces each later reason, as {@link ClientProgramV040} checks for some. */
     @ParameterizedTest
     @ValueSource(strings = {"wire.EventType", "wire.Reason", "wire.Effect", "wire.ErrorCode", "admin.Change$Status"})
     void clientKnowsEveryEnumValueThatANodeSends(String enumName) throws Exception {
         assertThat(listConstants("io.tidemark.protocol." + enumName))
-                .filteredOn(name -> !CORRECTION_REASONS.contains(name))
+                .map(name -> enumName.equals("wire.Reason") ? EarlierClientSink.toEarlierReason(Reason.valueOf(name)).name() : name)
                 .isSubsetOf(listConstants("io.tidemark.frozen.v040.protocol." + enumName));
     }
 
