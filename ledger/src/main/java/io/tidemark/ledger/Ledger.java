@@ -1,8 +1,8 @@
 package io.tidemark.ledger;
 
-import io.tidemark.control.limits.AccountLimitPlanner;
 import io.tidemark.control.CommandAssembler;
 import io.tidemark.control.CommandPlanner;
+import io.tidemark.control.limits.AccountLimitPlanner;
 import io.tidemark.control.limits.AccountLimitReport;
 import io.tidemark.control.limits.ProtectionReport;
 import io.tidemark.escrow.batch.BatchScheduler;
@@ -731,11 +731,11 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     }
 
     @Override
-public int checkAccountLimits(LedgerRequest.CheckAccountLimits query) {
-return new AccountLimitPlanner(shard.settings, query.command()).countAccounts();
-}
+    public int checkAccountLimits(LedgerRequest.CheckAccountLimits query) {
+        return new AccountLimitPlanner(shard.settings, query.command()).countAccounts();
+    }
 
-/** Returns the limits of all accounts if this is shard 0, for reads only. */
+    /** Returns the limits of all accounts if this is shard 0, for reads only. */
     public AccountLimitStore getAccountLimits() {
         return shard.settings.getAccountLimits();
     }

@@ -17,7 +17,6 @@ public final class ProtectedExchange {
     public static final String DESCRIPTION =
             "Set limits and a self-match id on every account, and all order protections. None but the self-match ids binds.";
 
-    
     private static final long MAX_REQUESTS_PER_SECOND = 1_000_000;
 
     private ProtectedExchange() {}

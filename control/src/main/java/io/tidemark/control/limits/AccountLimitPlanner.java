@@ -64,10 +64,10 @@ public final class AccountLimitPlanner {
     }
 
     public int countAccounts() {
-return levelsByGateway.values().stream().mapToInt(Map::size).sum();
-}
+        return levelsByGateway.values().stream().mapToInt(Map::size).sum();
+    }
 
-/** Returns the gateways of the accounts. */
+    /** Returns the gateways of the accounts. */
     public BitSet getGateways() {
         var gateways = new BitSet();
         levelsByGateway.keySet().forEach(gateways::set);

@@ -1,10 +1,10 @@
 package io.tidemark.protocol.admin;
 
-import io.tidemark.protocol.base.InvalidInputException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
+import io.tidemark.protocol.base.InvalidInputException;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The limits of an account. The exchange and the account's member each have their own, and the stricter value binds. */
 public final class AccountLimit {
     /** Of one command. Shard 0 applies it in one log entry, which must take far less than the election timeout. */
-public static final int MAX_UPDATE_COUNT = 2_000;
+    public static final int MAX_UPDATE_COUNT = 2_000;
 
-/** The ordinals are stored. */
+    /** The ordinals are stored. */
     public enum Kind {
         /** In cents: the account's margin requirement, plus what its orders freeze. */
         CREDIT,
@@ -121,10 +121,11 @@ public static final int MAX_UPDATE_COUNT = 2_000;
 
     private AccountLimit() {}
 
-/** {@code updates} is null if the JSON omits it, which {@link AdminJson#read} reports. */
-static void checkUpdateCount(@Nullable List<Update> updates) {
-if (updates != null && updates.size() > MAX_UPDATE_COUNT) {
-throw new InvalidInputException("updates has " + updates.size() + " rows, and the maximum is " + MAX_UPDATE_COUNT);
-}
-}
+    /** {@code updates} is null if the JSON omits it, which {@link AdminJson#read} reports. */
+    static void checkUpdateCount(@Nullable List<Update> updates) {
+        if (updates != null && updates.size() > MAX_UPDATE_COUNT) {
+            throw new InvalidInputException(
+                    "updates has " + updates.size() + " rows, and the maximum is " + MAX_UPDATE_COUNT);
+        }
+    }
 }

@@ -75,7 +75,7 @@ public interface GroupView {
 
         Page<UserInfo> listUsers(LedgerRequest.ListUsers query);
 
-int checkAccountLimits(LedgerRequest.CheckAccountLimits query);
+        int checkAccountLimits(LedgerRequest.CheckAccountLimits query);
 
         List<ExchangeInfo.ProtectionInfo> listProtections(LedgerRequest.ListProtections query);
 

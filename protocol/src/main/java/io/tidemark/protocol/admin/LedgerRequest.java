@@ -186,14 +186,14 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
     }
 
     /** Validates {@code command}, and returns the number of its accounts. Changes nothing. */
-record CheckAccountLimits(Command.SetAccountLimits command) implements LedgerRequest<Integer> {
-@Override
-public Integer readFrom(LedgerView ledger) {
-return ledger.checkAccountLimits(this);
-}
-}
+    record CheckAccountLimits(Command.SetAccountLimits command) implements LedgerRequest<Integer> {
+        @Override
+        public Integer readFrom(LedgerView ledger) {
+            return ledger.checkAccountLimits(this);
+        }
+    }
 
-/** Lists the account limits of both levels. Null selects all members, or all accounts of {@code member}. */
+    /** Lists the account limits of both levels. Null selects all members, or all accounts of {@code member}. */
     record ListAccountLimits(
             @Nullable String member, @Nullable String account, Page.Cursor start)
             implements MemberQuery<Page<AccountLimit.Row>> {

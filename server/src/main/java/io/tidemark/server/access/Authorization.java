@@ -94,8 +94,8 @@ public final class Authorization {
         } else if (request instanceof LedgerRequest.ListAccountLimits query) {
             return new Rule(READ_CONTROLS, query.member());
         } else if (request instanceof LedgerRequest.CheckAccountLimits query) {
-return findCommandRule(query.command());
-} else if (request instanceof LedgerRequest.ListUsers query) {
+            return findCommandRule(query.command());
+        } else if (request instanceof LedgerRequest.ListUsers query) {
             return new Rule(READ_CONTROLS, query.member());
         } else if (request instanceof LedgerRequest.GetChange
                 || request instanceof LedgerRequest.ListChanges

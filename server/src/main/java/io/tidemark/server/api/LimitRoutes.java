@@ -1,6 +1,5 @@
 package io.tidemark.server.api;
 
-import java.util.Map;
 import static java.net.HttpURLConnection.HTTP_OK;
 
 import io.tidemark.client.desk.ClusterPage;
@@ -12,6 +11,7 @@ import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -41,8 +41,12 @@ public final class LimitRoutes {
                 Permission.MANAGE_MEMBER,
                 call -> setLimits(call, call.getMember()));
         api.addChange("POST", "/account-limits/dry-run", call -> checkLimits(call, /* member= */ null));
-api.addChange("POST", "/members/{member}/account-limits/dry-run", Permission.MANAGE_MEMBER, call -> checkLimits(call, call.getMember()));
-api.addQuery(
+        api.addChange(
+                "POST",
+                "/members/{member}/account-limits/dry-run",
+                Permission.MANAGE_MEMBER,
+                call -> checkLimits(call, call.getMember()));
+        api.addQuery(
                 "/protections",
                 Permission.READ_EXCHANGE,
                 call -> QueryRoutes.createList(call.getDesk().listProtections(null)));
@@ -101,8 +105,10 @@ api.addQuery(
                         member, call.readBody(UpdatesBody.class).updates()));
     }
 
-private static Response checkLimits(ApiCall call, @Nullable String member) throws IOException {
-var command = new Command.SetAccountLimits(member, call.readBody(UpdatesBody.class).updates());
-return Response.createJson(HTTP_OK, Map.of("account_count", call.getDesk().checkAccountLimits(command)));
-}
+    private static Response checkLimits(ApiCall call, @Nullable String member) throws IOException {
+        var command = new Command.SetAccountLimits(
+                member, call.readBody(UpdatesBody.class).updates());
+        return Response.createJson(
+                HTTP_OK, Map.of("account_count", call.getDesk().checkAccountLimits(command)));
+    }
 }

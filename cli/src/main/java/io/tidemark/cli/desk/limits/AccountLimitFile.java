@@ -4,7 +4,6 @@ import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AccountLimit.Kind;
-import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.reference.csv.CsvReader;
 import io.tidemark.reference.model.Bounds;
@@ -32,7 +31,7 @@ final class AccountLimitFile {
 
     private static final int MAX_ROW_COUNT = 1_000_000;
 
-private AccountLimitFile() {}
+    private AccountLimitFile() {}
 
     static List<AccountLimit.Update> readUpdates(Path file) {
         List<AccountLimit.Update> updates = new ArrayList<>();

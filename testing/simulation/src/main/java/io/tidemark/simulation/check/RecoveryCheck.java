@@ -5,9 +5,12 @@ import io.tidemark.ledger.Ledger;
 import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
+import io.tidemark.protocol.admin.AccountLimit;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.UserInfo;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
@@ -37,8 +40,10 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The checks that hold once all faults have ended. They compare the groups with what the client has seen. */
 public final class RecoveryCheck {
@@ -54,6 +59,27 @@ public final class RecoveryCheck {
         openingBooks = exchange.getOpeningBooks();
         this.exchange = exchange;
         this.calls = calls;
+    }
+
+    /** Returns the commands that remove each limit by which the checks' funded orders could be rejected. */
+    public static List<Command> listLimitRemovals(SimulatedExchange exchange) {
+        Stream<Command> accountLimits = exchange
+                .getLedger(LedgerRequest.AUTHORITY_SHARD)
+                .listAccountLimits(new LedgerRequest.ListAccountLimits(null, null, Page.Cursor.START))
+                .rows()
+                .stream()
+                .<Command>map(row -> new Command.SetAccountLimits(
+                        row.owner(),
+                        List.of(new AccountLimit.Update(
+                                row.account(), row.product(), null, List.of(AccountLimit.Kind.values())))));
+        Stream<Command> protections =
+                exchange.getLedger(0).listProtections(new LedgerRequest.ListProtections(null)).stream()
+                        .flatMap(row -> row.product() == null
+                                ? Stream.of(new Command.SetRateLimit(Objects.requireNonNull(row.member()), null))
+                                : Stream.of(
+                                        new Command.SetPriceBand(row.product(), null),
+                                        new Command.SetMaxOrderValue(row.product(), null)));
+        return Stream.concat(accountLimits, protections).toList();
     }
 
     public void verifyRecovery() {

@@ -3,11 +3,9 @@ package io.tidemark.simulation.fault;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AccountLimit.Kind;
 import io.tidemark.protocol.admin.Command;
-import io.tidemark.protocol.admin.ExchangeInfo;
-import io.tidemark.protocol.admin.LedgerRequest;
-import io.tidemark.protocol.admin.Page;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.simulation.SimulatedRequest;
+import io.tidemark.simulation.check.RecoveryCheck;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -50,23 +48,7 @@ final class LimitWorkload {
     /** The final checks expect every order that has funds to pass. All earlier commands must be complete. */
     void removeLimits() {
         if (lastKey > 0) {
-            for (AccountLimit.Row row : cluster.exchange
-                    .getLedger(0)
-                    .listAccountLimits(new LedgerRequest.ListAccountLimits(null, null, Page.Cursor.START))
-                    .rows()) {
-                sendCommand(new Command.SetAccountLimits(
-                        row.owner(),
-                        List.of(new AccountLimit.Update(row.account(), row.product(), null, List.of(Kind.values())))));
-            }
-            for (ExchangeInfo.ProtectionInfo row :
-                    cluster.exchange.getLedger(0).listProtections(new LedgerRequest.ListProtections(null))) {
-                if (row.member() != null) {
-                    sendCommand(new Command.SetRateLimit(row.member(), null));
-                } else if (row.product() != null) {
-                    sendCommand(new Command.SetPriceBand(row.product(), null));
-                    sendCommand(new Command.SetMaxOrderValue(row.product(), null));
-                }
-            }
+            RecoveryCheck.listLimitRemovals(cluster.exchange).forEach(this::sendCommand);
             cluster.exchange.waitUntilQuiescent();
         }
     }

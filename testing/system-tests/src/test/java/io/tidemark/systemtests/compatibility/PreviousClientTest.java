@@ -1,13 +1,12 @@
 package io.tidemark.systemtests.compatibility;
 
-import io.tidemark.server.events.EarlierClientSink;
-import io.tidemark.protocol.wire.Reason;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.wire.Reason;
+import io.tidemark.server.events.EarlierClientSink;
 import io.tidemark.systemtests.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client of release 0.4.0, from its frozen classes, against a cluster of this build. */
 class PreviousClientTest {
-    
 
     @Test
     void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Throwable {
@@ -30,7 +28,10 @@ class PreviousClientTest {
     @ValueSource(strings = {"wire.EventType", "wire.Reason", "wire.Effect", "wire.ErrorCode", "admin.Change$Status"})
     void clientKnowsEveryEnumValueThatANodeSends(String enumName) throws Exception {
         assertThat(listConstants("io.tidemark.protocol." + enumName))
-                .map(name -> enumName.equals("wire.Reason") ? EarlierClientSink.toEarlierReason(Reason.valueOf(name)).name() : name)
+                .map(name -> enumName.equals("wire.Reason")
+                        ? EarlierClientSink.toEarlierReason(Reason.valueOf(name))
+                                .name()
+                        : name)
                 .isSubsetOf(listConstants("io.tidemark.frozen.v040.protocol." + enumName));
     }
 
