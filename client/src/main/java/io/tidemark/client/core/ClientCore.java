@@ -298,8 +298,11 @@ public final class ClientCore implements Closeable {
 
     public long sendAdminCall(int group, AdminRequest<?> request) {
         byte[] message = AdminCodec.encodeCall(++lastCallId, request);
-        // A node closes a member's connection on a longer frame. Only an operator's commands can be longer.
-        if (!(request instanceof LedgerRequest.Submit || request instanceof LedgerRequest.PreviewSettlement)
+        // A node closes a member's connection on a longer frame. Only a request that holds a command can be longer.
+        if (!(request instanceof LedgerRequest.Submit
+                        || request instanceof LedgerRequest.PreviewSettlement
+                        || request instanceof LedgerRequest.CheckAccountLimits
+                        || request instanceof LedgerRequest.IsSuperseded)
                 && message.length > SessionProtocol.MAX_REQUEST_FRAME_LENGTH) {
             throw new InvalidInputException("the request has " + message.length + " bytes, and the maximum is "
                     + SessionProtocol.MAX_REQUEST_FRAME_LENGTH);
