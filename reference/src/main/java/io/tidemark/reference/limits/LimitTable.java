@@ -145,7 +145,7 @@ public final class LimitTable {
 
     /** For prefetching: reads both ends of the summary, and returns a meaningless sum. */
     public long loadFields() {
-        return lowestOrderQuantity + summarizedProductCount;
+        return (long) lowestOrderQuantity + summarizedProductCount;
     }
 
     /** Returns the stricter of each two values, and this table's self-match id if it has one. */
