@@ -9,7 +9,9 @@ import static io.tidemark.protocol.wire.TimeInForce.DAY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.wire.AllocationEncoder;
+import io.tidemark.protocol.wire.BeginRecoveryEncoder;
 import io.tidemark.protocol.wire.DenialEncoder;
 import io.tidemark.protocol.wire.EnableCancelOnDisconnectEncoder;
 import io.tidemark.protocol.wire.FenceEncoder;
@@ -49,23 +51,25 @@ class EngineTest {
         fixture.gatewayOutput.clear();
 
         fixture.restartFromSnapshot();
-        fixture.deliverMessage(
-                SHARD_GROUP,
-                fixture.beginMessage(new AllocationEncoder())
-                        .resource(UNFUNDED_RESOURCE)
-                        .amount(200)
-                        .allowance(0)
-                        .epoch(0)
-                        .trimTarget(0)
-                        .requestNumber(1)
-                        .requestAgeNs(0)
-                        .requiresReturn(Flag.FALSE));
+        fixture.deliverMessage(SHARD_GROUP, createGrant());
         assertThat(fixture.gatewayOutput)
                 .containsExactly(
                         "filled 1 2@110 2200+0",
                         "filled 2 2@110 2000+200",
                         "filled 1 1@110 1100+0",
                         "filled 3 1@110 1100+0");
+    }
+
+    /** B911 */
+    @Test
+    void grantInTheEntryOfARecoveryCausesNoTrade() {
+        parkSellOrder();
+        byte[] command = Messages.encode(new BeginRecoveryEncoder(), recovery -> recovery.skippedNumberCount(1));
+
+        fixture.engine.onCommand(new UnsafeBuffer(command), 0, command.length);
+        fixture.deliverMessage(SHARD_GROUP, createGrant());
+
+        assertThat(fixture.gatewayOutput).containsExactly("removed 2 halted");
     }
 
     @Test
@@ -85,6 +89,8 @@ class EngineTest {
     @Test
     void lateTopUpCancelsTheOrder() {
         parkSellOrder();
+        // The park timeout, and then the report of the working lots.
+        fixture.advanceToNextDeadline();
         fixture.advanceToNextDeadline();
         assertThat(fixture.gatewayOutput).isEmpty();
 
@@ -162,5 +168,17 @@ class EngineTest {
     private void parkSellOrder() {
         fixture.placeOrder(1, FUNDED_ACCOUNT, BUY, 10, 110, DAY);
         fixture.placeOrder(2, UNFUNDED_ACCOUNT, SELL, 2, 100, DAY);
+    }
+
+    private AllocationEncoder createGrant() {
+        return fixture.beginMessage(new AllocationEncoder())
+                .resource(UNFUNDED_RESOURCE)
+                .amount(200)
+                .allowance(0)
+                .epoch(0)
+                .trimTarget(0)
+                .requestNumber(1)
+                .requestAgeNs(0)
+                .requiresReturn(Flag.FALSE);
     }
 }

@@ -54,6 +54,7 @@ final class GatewaySnapshot {
         path.rateLimits.writeSnapshot(output);
         cancels.limitCancels.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
+        core.warnings.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -92,5 +93,6 @@ final class GatewaySnapshot {
         path.rateLimits.readSnapshot(input);
         cancels.limitCancels.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
+        core.warnings.readSnapshot(input);
     }
 }

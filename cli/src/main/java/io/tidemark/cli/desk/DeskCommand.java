@@ -4,6 +4,7 @@ import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
 import io.tidemark.cli.desk.limits.AccountLimitCommands;
 import io.tidemark.cli.desk.limits.ProtectionCommands;
+import io.tidemark.cli.desk.usage.UsageCommands;
 import io.tidemark.cli.desk.user.MemberTokenCommand;
 import io.tidemark.cli.desk.user.UserCommands;
 import io.tidemark.cli.trail.OrderHistoryCommand;
@@ -70,6 +71,9 @@ import picocli.CommandLine.Command;
             ReportCommands.ListLimits.class,
             AccountLimitCommands.ListAccountLimits.class,
             ProtectionCommands.ListProtections.class,
+            UsageCommands.ListUsage.class,
+            UsageCommands.ListWarnings.class,
+            UsageCommands.PreviewOrder.class,
             ReportCommands.ListKillSwitches.class,
             ReportCommands.ListProducts.class,
             ReportCommands.ListContracts.class,

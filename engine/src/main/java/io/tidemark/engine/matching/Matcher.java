@@ -68,6 +68,9 @@ public final class Matcher {
     private ReferenceData referenceData;
     private long tradeCount;
 
+    /** False between entries. */
+    private boolean isRecovering;
+
     /** The granted top-up that the order being matched has not spent yet. It is 0 between calls. */
     private long reservedCredit;
 
@@ -123,7 +126,13 @@ public final class Matcher {
         return tradeCount;
     }
 
-    public void skipTradeIds(long skippedCount) {
+    public void endEntry() {
+        isRecovering = false;
+    }
+
+    /** Skips the trade ids of the lost interval. Nothing trades in this entry, in which a grant can precede the recovery's halt. */
+    public void beginRecovery(long skippedCount) {
+        isRecovering = true;
         tradeCount += skippedCount;
     }
 
@@ -149,7 +158,9 @@ public final class Matcher {
             dequeueOrder(order);
             order.setSequence(sequence);
         }
+        books.workingLots.countRestingLots(order, /* sign= */ -1);
         order.setQuantity(quantity);
+        books.workingLots.countRestingLots(order, /* sign= */ 1);
         order.setPrice(price);
         order.setLotMargin(lotMargin);
         if (heldClaim) {
@@ -159,6 +170,11 @@ public final class Matcher {
             order.setDeadlineNs(holder.getParkDeadlineNs());
             placeOrder(order);
         }
+    }
+
+    void convertToOpening(BookOrder close) {
+        close.setOpening(true);
+        books.workingLots.countRestingLots(close, /* sign= */ 1);
     }
 
     public void cancelOrder(BookOrder order, Reason reason) {
@@ -305,7 +321,7 @@ public final class Matcher {
     /** Returns why the contract does not trade, or {@code NONE}. */
     public Reason getRefusal(int contract) {
         Reason refusal = referenceData.getRefusal(contract);
-        return refusal == Reason.NONE && suspendedContracts.get(contract) ? Reason.HALTED : refusal;
+        return refusal == Reason.NONE && (isRecovering || suspendedContracts.get(contract)) ? Reason.HALTED : refusal;
     }
 
     /** Trades while {@code taker} crosses the book, and returns what stopped it, or {@code NONE}. */
@@ -455,6 +471,7 @@ public final class Matcher {
         pacer.spendOrder(taker.getGateway());
         lots.spendLots(maker, quantity);
         lots.spendLots(taker, quantity);
+        books.workingLots.countIncomingFill(taker, quantity);
         reporter.reportFill(referenceData, maker, tradeId, maker.getPrice(), quantity, lotMargin, Reason.NONE);
         reporter.reportFill(
                 referenceData, taker, tradeId, maker.getPrice(), quantity, lotMargin, deskOrders.getKind(taker));
@@ -474,6 +491,7 @@ public final class Matcher {
         int quantity = order.getQuantity();
         order.setFilledQuantity(quantity);
         lots.spendLots(order, quantity);
+        books.workingLots.countIncomingFill(order, quantity);
         reporter.reportFill(
                 referenceData, order, tradeId, order.getPrice(), quantity, lotMargin, deskOrders.getKind(order));
         marks.recordOffBookFill(order);

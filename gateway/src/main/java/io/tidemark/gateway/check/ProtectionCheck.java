@@ -23,7 +23,7 @@ public final class ProtectionCheck {
     }
 
     /** Returns the reason to reject, or {@code NONE}. */
-    Reason checkNewOrder(Request request) {
+    public Reason checkNewOrder(Request request) {
         if (!isActive() || request.isFromDesk()) {
             return Reason.NONE;
         }

@@ -7,7 +7,6 @@ import io.tidemark.gateway.state.GatewayMember;
 import io.tidemark.gateway.state.LogClock;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
-import io.tidemark.reference.limits.OrderProtections;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -22,19 +21,15 @@ public final class RateLimits {
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final LogClock clock;
-    private final OrderProtections protections;
+
     private final AccountStates accounts;
     private final RequestValidator validator;
     private final Admission admission;
 
-    public RateLimits(
-            LogClock clock,
-            OrderProtections protections,
-            AccountStates accounts,
-            RequestValidator validator,
-            Admission admission) {
+    public RateLimits(LogClock clock, AccountStates accounts, RequestValidator validator, Admission admission) {
+
         this.clock = clock;
-        this.protections = protections;
+
         this.accounts = accounts;
         this.validator = validator;
         this.admission = admission;
@@ -51,11 +46,7 @@ public final class RateLimits {
             member.rateChargeEndNs = chargeEndNs;
             return false;
         }
-        long rate = protections.getLimit(OrderProtections.Kind.RATE_LIMIT, member.index);
-        admission.rejectRequest(
-                request,
-                account,
-                request.breach.checkLimit(rate, /* used= */ rate, /* needed= */ 1, Reason.RATE_LIMIT));
+        admission.rejectRequest(request, account, Reason.RATE_LIMIT);
         return true;
     }
 

@@ -6,13 +6,14 @@ import io.tidemark.protocol.net.Tls;
 import io.tidemark.protocol.net.Transport;
 import io.tidemark.replication.Replica;
 import io.tidemark.server.access.Authenticator;
+import io.tidemark.server.connection.HandshakeQueue;
+import io.tidemark.server.connection.HandshakeQueue.Handshake;
 import io.tidemark.server.connection.PollQueue;
 import io.tidemark.server.loop.InputBudget;
 import io.tidemark.server.loop.LoopContext;
 import io.tidemark.server.loop.Poller;
 import io.tidemark.server.loop.TcpListener;
 import io.tidemark.server.loop.ThrottledLog;
-import io.tidemark.server.loop.UnauthenticatedConnections;
 import io.tidemark.server.session.GatewayService;
 import java.io.IOException;
 import java.nio.channels.SocketChannel;
@@ -41,7 +42,7 @@ public final class FixListener implements Poller, AutoCloseable {
     private final ThrottledLog log;
     private final MessageParser parser = new MessageParser();
     private final SecureRandom random = new SecureRandom();
-    private final UnauthenticatedConnections unauthenticated = new UnauthenticatedConnections();
+    private final HandshakeQueue handshakes;
     private final PollQueue<FixSocket> sockets = new PollQueue<>();
     private @Nullable TcpListener tcpListener;
     private long checkedTokenVersion;
@@ -62,6 +63,7 @@ public final class FixListener implements Poller, AutoCloseable {
         this.service = service;
         this.authenticator = authenticator;
         log = new ThrottledLog(FixListener.class, loop);
+        handshakes = new HandshakeQueue(loop, inputBudget, this::startHandshake);
     }
 
     public boolean hasConnections() {
@@ -74,6 +76,7 @@ public final class FixListener implements Poller, AutoCloseable {
         if (tcpListener != null && !(replica.isLeader() && replica.getTerm() == listeningTerm)) {
             tcpListener.close();
             tcpListener = null;
+            handshakes.close();
             sockets.listConnections().forEach(FixSocket::close);
             // The selector releases a closed socket in its next selection.
             return nowNs;
@@ -85,19 +88,20 @@ public final class FixListener implements Poller, AutoCloseable {
             checkedTokenVersion = authenticator.getVersion();
             sockets.requestAllPolls();
         }
-        return Math.min(Math.min(tcpListener.poll(nowNs), unauthenticated.poll(nowNs)), sockets.poll(nowNs));
+        return Math.min(Math.min(tcpListener.poll(nowNs), handshakes.poll(nowNs)), sockets.poll(nowNs));
     }
 
     /** Returns the reservations of a replica that has stopped, whose sockets its agent closes. */
     @Override
     public void close() {
+        handshakes.close();
         sockets.listConnections().forEach(FixSocket::releaseReservation);
     }
 
     private long tryListen(long nowNs) {
         if (nowNs >= bindTimeNs) {
             try {
-                tcpListener = TcpListener.open(loop, address, this::acceptConnection);
+                tcpListener = TcpListener.open(loop, address, handshakes);
                 listeningTerm = service.getReplica().getTerm();
             } catch (IOException error) {
                 log.logWarning("FIX is unavailable: {}", error.getMessage());
@@ -108,12 +112,11 @@ public final class FixListener implements Poller, AutoCloseable {
     }
 
     /** The id is random, so that it differs from those in the entries of any other leader. */
-    private void acceptConnection(SocketChannel channel) throws IOException {
+    private Handshake startHandshake(SocketChannel channel) throws IOException {
         int guaranteedCount = FixLimits.GUARANTEED_SESSIONS_PER_MEMBER
                 * service.getReferenceData().getMemberCount();
         if (sockets.getConnectionCount() >= MAX_SOCKET_COUNT + guaranteedCount) {
-            channel.close();
-            return;
+            throw new IOException("the FIX listener has reached its limit of sockets");
         }
         long id = random.nextLong(1, Long.MAX_VALUE);
         Transport transport =
@@ -134,6 +137,6 @@ public final class FixListener implements Poller, AutoCloseable {
                 inputBudget.createReservation(
                         channel.socket().getInetAddress(), () -> loop.execute(socket::closeOverBudget)),
                 tlsContext != null);
-        unauthenticated.addConnection(socket, socket::isAwaitingLogon, loop.nanoTime());
+        return new Handshake(socket, socket::isAwaitingLogon);
     }
 }
