@@ -1,6 +1,10 @@
 package io.tidemark.client.core;
 
+import io.tidemark.client.decode.WireEnums;
 import io.tidemark.client.flow.GrantedWindow;
+import io.tidemark.client.queue.CallQueue;
+import io.tidemark.client.queue.RequestQueue;
+import io.tidemark.client.queue.WritePacer;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.SessionProtocol;
@@ -10,6 +14,7 @@ import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.EventBatchDecoder;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.OpenSessionEncoder;
 import io.tidemark.protocol.wire.OrderWindowDecoder;
 import io.tidemark.protocol.wire.RequestResultDecoder;
@@ -129,7 +134,9 @@ final class GroupSession implements LeaderTracker.Listener {
             state = leader.sendNow(encodeOpenSession()) ? State.OPENING : State.CLOSED;
             return false;
         }
-        calls.sendCalls(leader);
+        while (calls.hasUnsentCalls() && leader.canSend()) {
+            leader.sendNow(calls.takeUnsentCall());
+        }
         pacer.onApplied(requests.getAppliedId(), nowNs);
         boolean hasRequests = requests.hasUnsentRequests() && leader.canSend();
         boolean isWriteDue = pacer.isWriteDue(nowNs);
@@ -260,8 +267,14 @@ final class GroupSession implements LeaderTracker.Listener {
         long nextPosition = Messages.wrapDecoder(eventBatch, buffer, offset).nextPosition();
         int eventOffset = offset + Messages.getFixedLength(buffer, offset);
         for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
-            long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
-            listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+            int templateId = Messages.getTemplateId(buffer, eventOffset);
+            if (templateId == AccountEventDecoder.TEMPLATE_ID) {
+                long requestId =
+                        Messages.wrapDecoder(event, buffer, eventOffset).requestId();
+                listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+            } else if (templateId == MoveNoticeDecoder.TEMPLATE_ID) {
+                listener.onMoveNotice(group, Messages.wrapDecoder(new MoveNoticeDecoder(), buffer, eventOffset));
+            }
         }
         if (nextPosition > eventPosition) {
             advancePosition(nextPosition);

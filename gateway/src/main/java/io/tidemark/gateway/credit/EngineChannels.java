@@ -81,6 +81,7 @@ public final class EngineChannels {
                 .gatewayQuantity(order.gatewayQuantity)
                 .selfMatchKey(selfMatchKey)
                 .refusal(refusal)
+                .orderId(order.orderId)
                 .reservableRequestId(
                         DeskOrderIds.isDeskOrder(order.orderId) ? order.orderId : order.getReservableRequestId());
         place.sendTo(contracts.getEngineGroup(order.contract));

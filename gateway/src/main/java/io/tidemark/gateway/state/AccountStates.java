@@ -11,7 +11,10 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** The accounts whose home is this gateway, and their members. */
+/** The accounts whose home is this gateway, and their members. One that leaves keeps its entry, as an {@linkplain AccountState#isAbsent absent} one. */
 public final class AccountStates {
     private final int gateway;
     private final GroupLayout layout;
@@ -76,6 +79,10 @@ public final class AccountStates {
         return members.values();
     }
 
+    public int getGateway() {
+        return gateway;
+    }
+
     public LimitSlices getLimitSlices() {
         return limits;
     }
@@ -96,14 +103,15 @@ public final class AccountStates {
         }
         for (int account = knownCount; account < accountsByIndex.length; account++) {
             if (referenceData.getAccountGateway(account) == gateway) {
-                addAccount(account, referenceData.getAccountMember(account), referenceData.getAccountGroup(account));
+                addAccount(account);
             }
         }
         applyRateLimits();
         for (AccountState account : accounts) {
             boolean hasKillSwitch = settings.isBlocked(account.index);
             account.isOnlyRegrouping = !hasKillSwitch && referenceData.isRegrouping(account.index);
-            account.isBlocked = hasKillSwitch || account.isOnlyRegrouping;
+            account.isBlocked = hasKillSwitch || account.isOnlyRegrouping || account.isReleased;
+            account.isAbsent = referenceData.getAccountGateway(account.index) != gateway;
             if (account.group != referenceData.getAccountGroup(account.index)) {
                 setGroup(account, referenceData.getAccountGroup(account.index));
             }
@@ -112,10 +120,15 @@ public final class AccountStates {
 
     /** Copies the members' rate limits from the settings. */
     public void applyRateLimits() {
-        for (GatewayMember member : members.values()) {
-            member.requestIntervalNs = (int) (TimeUnit.SECONDS.toNanos(1)
-                    / settings.getProtections().getLimit(OrderProtections.Kind.RATE_LIMIT, member.index));
-        }
+        members.values().forEach(this::applyRateLimit);
+    }
+
+    /** Blocks {@code index}, which is in range, and adds it if it is of another gateway. */
+    public AccountState releaseAccount(int index) {
+        AccountState account = accountsByIndex[index] == null ? addAccount(index) : accountsByIndex[index];
+        account.isReleased = true;
+        account.isBlocked = true;
+        return account;
     }
 
     /** Copies the account's limits from the settings. */
@@ -124,6 +137,9 @@ public final class AccountStates {
     }
 
     public void writeSnapshot(DataOutput output) throws IOException {
+        var releasedAccounts = new BitSet();
+        accounts.forEach(account -> releasedAccounts.set(account.index, account.isReleased));
+        Snapshots.writeBits(output, releasedAccounts);
         for (AccountState account : accounts) {
             output.writeLong(account.lastSequence);
             output.writeLong(account.lastOrderId);
@@ -155,6 +171,15 @@ public final class AccountStates {
 
     public void readSnapshot(DataInput input) throws IOException {
         applySettings();
+        var releasedAccounts = new BitSet();
+        Snapshots.readBits(input, releasedAccounts);
+        releasedAccounts.stream().forEach(this::releaseAccount);
+        for (int index = 0; index < accountsByIndex.length; index++) {
+            if (accountsByIndex[index] == null && settings.getReferenceData().getAccountGateway(index) == gateway) {
+                addAccount(index);
+            }
+        }
+        applySettings();
         for (AccountState account : accounts) {
             account.lastSequence = input.readLong();
             account.lastOrderId = input.readLong();
@@ -176,16 +201,31 @@ public final class AccountStates {
                 group == ReferenceData.NO_GROUP ? 0 : limitRowsByGroup.computeIfAbsent(group, owner -> limits.addRow());
     }
 
-    private void addAccount(int index, int memberIndex, int group) {
+    private AccountState addAccount(int index) {
+        ReferenceData referenceData = settings.getReferenceData();
         GatewayMember member = members.computeIfAbsent(
-                memberIndex,
+                referenceData.getAccountMember(index),
                 owner -> new GatewayMember(
                         owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
+        applyRateLimit(member);
         AccountState account = new AccountState(index, member);
-        setGroup(account, group);
+        setGroup(account, referenceData.getAccountGroup(index));
+        account.isAbsent = referenceData.getAccountGateway(index) != gateway;
         accountsByIndex[index] = account;
         applyLimits(account);
-        accounts.add(account);
-        member.accounts.add(account);
+        insertAccount(accounts, account);
+        insertAccount(member.accounts, account);
+        return account;
+    }
+
+    private static void insertAccount(List<AccountState> sortedAccounts, AccountState account) {
+        sortedAccounts.add(
+                -1 - Collections.binarySearch(sortedAccounts, account, Comparator.comparingInt(other -> other.index)),
+                account);
+    }
+
+    private void applyRateLimit(GatewayMember member) {
+        long rate = settings.getProtections().getLimit(OrderProtections.Kind.RATE_LIMIT, member.index);
+        member.requestIntervalNs = (int) (TimeUnit.SECONDS.toNanos(1) / rate);
     }
 }

@@ -46,6 +46,7 @@ class AuthorizationTest {
             operator | SetCloseExemption, ReleaseGains, Settle, SetSpread, RemoveSpread, SetCalendarCharge
             operator | Liquidate, EnterTrade, TransferPosition, BustTrade, SetGroup
             operator | SetPriceBand, SetMaxOrderValue, SetRateLimit
+            operator | MoveAccount, MoveAllAccounts
             nobody | ImportUsers
             """);
 

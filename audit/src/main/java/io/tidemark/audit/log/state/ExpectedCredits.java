@@ -6,6 +6,7 @@ import io.tidemark.margin.PortfolioCalculator;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.PositionConfirmationDecoder;
+import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
 import java.util.BitSet;
 import java.util.stream.IntStream;
@@ -30,16 +31,35 @@ public final class ExpectedCredits {
 
     private final BitSet uncertainAccounts = new BitSet();
     private boolean isFirstEntry;
+    private ReferenceData observedData;
 
     /** {@code carriedLots} has the positions with which the cluster was created. */
     public ExpectedCredits(Ledger ledger, PositionStore carriedLots) {
         this.ledger = ledger;
+        observedData = ledger.getReferenceData();
         listAccounts().forEach(account -> setLots(account, carriedLots));
     }
 
     public void restoreFromLedger() {
         isFirstEntry = true;
+        observedData = ledger.getReferenceData();
         copyFromLedger();
+    }
+
+    /** An account that has changed its gateway starts with {@code reportedLots} as confirmed. Must precede each observed message. */
+    @SuppressWarnings("ReferenceEquality") // Each change creates a new instance.
+    public void followMoves(PositionStore reportedLots) {
+        ReferenceData current = ledger.getReferenceData();
+        if (current != observedData) {
+            listAccounts()
+                    .filter(account -> current.getMoveCount(account) != observedData.getMoveCount(account))
+                    .forEach(account -> {
+                        setLots(account, reportedLots);
+                        epochs.remove(account);
+                        withheldCredits.remove(account);
+                    });
+            observedData = current;
+        }
     }
 
     public void observeFill(FillReportDecoder fill) {
@@ -48,9 +68,12 @@ public final class ExpectedCredits {
         }
     }
 
-    /** Returns whether {@code message} completes a confirmation that the shard must apply. */
+    /** Returns whether {@code message} completes a confirmation whose spent reserve the shard must take from the loan. */
     public boolean observeConfirmation(int gateway, PositionConfirmationDecoder message) {
         int account = message.account();
+        if (ledger.getReferenceData().getAccountGateway(account) != gateway) {
+            return message.complete() == Flag.TRUE && message.epoch() >= ledger.getFirstUnreclaimedEpoch(gateway);
+        }
         if (message.replacesAll() == Flag.TRUE) {
             receivedLots.clearLots(account);
         }
