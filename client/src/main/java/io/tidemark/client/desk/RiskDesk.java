@@ -100,12 +100,16 @@ public final class RiskDesk extends MemberQueries {
     }
 
     private Change submitRequest(LedgerRequest.Submit request) throws IOException {
-        // Shard 0 cannot check the terms of a bust, because it archives only its own members' fills.
         if (request.command() instanceof Command.BustTrade bust) {
-            Command.BustTrade trade = findTrade(bust.tradeId());
+            List<LedgerRequest.DatedFill> sides = findSides(bust.tradeId());
+            Command.BustTrade trade = toBust(sides);
             if (!bust.equals(trade)) {
                 throw new InvalidInputException(bust + " differs from the archived trade: " + trade);
             }
+            List<String> receipts =
+                    sides.stream().map(LedgerRequest.DatedFill::receipt).toList();
+            return calls.callAuthority(new LedgerRequest.Submit(
+                    request.key(), bust, request.decisionTimeNs(), request.decisionOrder(), receipts));
         }
         return calls.callAuthority(request);
     }
@@ -136,6 +140,11 @@ public final class RiskDesk extends MemberQueries {
      * @throws InvalidInputException unless the current or the previous trading day has both of its sides
      */
     public Command.BustTrade findTrade(long tradeId) throws IOException {
+        return toBust(findSides(tradeId));
+    }
+
+    /** Returns the purchase and the sale. */
+    private List<LedgerRequest.DatedFill> findSides(long tradeId) throws IOException {
         List<LedgerRequest.DatedFill> sides = tradeId < 1
                 ? List.of()
                 : calls.callShards(new LedgerRequest.FindTrade(tradeId))
@@ -148,10 +157,14 @@ public final class RiskDesk extends MemberQueries {
                             : "the archive has only one side of trade_id " + tradeId
                                     + " so far; repeat once its engine reaches every shard");
         }
+        return sides;
+    }
+
+    private static Command.BustTrade toBust(List<LedgerRequest.DatedFill> sides) {
         ArchiveQuery.Fill purchase = sides.get(0).fill();
         ArchiveQuery.Fill sale = sides.get(1).fill();
         return new Command.BustTrade(
-                tradeId,
+                purchase.tradeId(),
                 sides.get(0).tradingDay(),
                 purchase.contract(),
                 purchase.quantity(),

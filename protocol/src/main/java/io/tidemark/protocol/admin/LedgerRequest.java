@@ -37,13 +37,20 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
      * @param decisionTimeNs a result of {@link GetLedgerTime}. A command that arrives late is rejected if another has changed the same setting since then,
      *     unless it stops trading
      * @param decisionOrder a command is rejected if a later one of the same sender has changed the same setting
+     * @param receipts for a bust, those of the purchase and of the sale from {@link FindTrade}. They are not logged
      */
     record Submit(
             String key,
             Command command,
             @JsonInclude(Include.NON_NULL) @Nullable Long decisionTimeNs,
-            @JsonInclude(Include.NON_NULL) @Nullable DecisionOrder decisionOrder)
+            @JsonInclude(Include.NON_NULL) @Nullable DecisionOrder decisionOrder,
+            @JsonInclude(Include.NON_NULL) @Nullable List<String> receipts)
             implements LedgerRequest<Change> {
+        public Submit(
+                String key, Command command, @Nullable Long decisionTimeNs, @Nullable DecisionOrder decisionOrder) {
+            this(key, command, decisionTimeNs, decisionOrder, /* receipts= */ null);
+        }
+
         public Submit(String key, Command command, @Nullable Long decisionTimeNs) {
             this(key, command, decisionTimeNs, /* decisionOrder= */ null);
         }
@@ -219,7 +226,8 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
-    record DatedFill(int tradingDay, ArchiveQuery.Fill fill) {}
+    /** @param receipt proves to shard 0 that the archive has this fill */
+    record DatedFill(int tradingDay, ArchiveQuery.Fill fill, String receipt) {}
 
     /** Lists the spreads by priority. */
     record ListSpreads(Page.Cursor start) implements LedgerRequest<Page<ExchangeInfo.SpreadInfo>> {

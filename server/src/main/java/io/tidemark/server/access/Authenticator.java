@@ -44,6 +44,10 @@ public final class Authenticator {
         importer = new UserImporter(service, credentials, revocations);
     }
 
+    public TradeReceipts createTradeReceipts() {
+        return new TradeReceipts(credentials.getReceiptKey());
+    }
+
     /** Returns a positive number that changes whenever a user may have changed. Allocates only then. */
     public long getVersion() {
         UserStore store = getStore();

@@ -94,7 +94,7 @@ final class TradeSearch {
                         && fields[KIND_FIELD] / 2 != Reason.TRADE_BUSTED.value()) {
                     ids.accept(id);
                     if (id == tradeId) {
-                        fills.add(new LedgerRequest.DatedFill(tradingDay, rows.toFill(fields)));
+                        fills.add(new LedgerRequest.DatedFill(tradingDay, rows.toFill(fields), /* receipt= */ ""));
                     }
                 }
             }

@@ -95,6 +95,11 @@ public final class NodeCredentials {
         return Tokens.hashToken("api session of " + peerSecret);
     }
 
+    /** Returns the key of the receipts of archived trades, which reveals nothing about the peer secret. */
+    public String getReceiptKey() {
+        return Tokens.hashToken("trade receipts of " + peerSecret);
+    }
+
     /** Returns the number that must exceed that of all earlier imports for a cluster to import this file's users. */
     public int getRevision() {
         return revision;

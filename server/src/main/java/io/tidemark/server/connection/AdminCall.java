@@ -75,6 +75,9 @@ record AdminCall(
             if (request instanceof CancelRequest.CancelAll cancel) {
                 return () -> submitCancel(cancel);
             }
+            if (request instanceof LedgerRequest.Submit submit) {
+                authenticator.createTradeReceipts().checkReceipts(submit);
+            }
             List<byte[]> parts = request instanceof LedgerRequest.Submit submit
                     ? AdminCodec.splitLoggedCommand(AdminCodec.encodeLoggedCommand(
                             identity.getPrimaryUser().getQualifiedName(),
@@ -193,10 +196,7 @@ record AdminCall(
     private void readResult(AdminRequest<?> request) {
         long startNs = clock.nanoTime();
         try {
-            CompletableFuture<?> query = request instanceof AdminRequest.GetLeaderTime
-                    ? CompletableFuture.completedFuture(getLeaderTime())
-                    : createScope().startQuery(request);
-            var unused = query.whenComplete((result, failure) -> {
+            var unused = startQuery(request).whenComplete((result, failure) -> {
                 if (failure == null) {
                     worker.submit(
                             () -> AdminCodec.encodeResult(correlationId, AdminJson.write(result)), this::sendReply);
@@ -209,6 +209,20 @@ record AdminCall(
         }
         budget.chargeLoopTime(
                 request instanceof LedgerRequest.Submit ? startNs - COMMAND_CHARGE_NS : startNs, clock.nanoTime());
+    }
+
+    private CompletableFuture<?> startQuery(AdminRequest<?> request) {
+        if (request instanceof AdminRequest.GetLeaderTime) {
+            return CompletableFuture.completedFuture(getLeaderTime());
+        }
+        CompletableFuture<?> query = createScope().startQuery(request);
+        return request instanceof LedgerRequest.FindTrade
+                ? query.thenApply(fills -> ((List<?>) fills)
+                        .stream()
+                                .map(LedgerRequest.DatedFill.class::cast)
+                                .map(authenticator.createTradeReceipts()::addReceipt)
+                                .toList())
+                : query;
     }
 
     /** Parsing and reading change no state, so even a bug in them fails only this call. */

@@ -10,6 +10,7 @@ import io.tidemark.client.OrderEvent;
 import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.ExchangeInfo;
+import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.Reason;
@@ -22,9 +23,12 @@ import io.tidemark.reference.exchange.Exchange;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -134,6 +138,7 @@ class CorrectionsTest {
             assertThatThrownBy(() -> desk.executeCommand("smaller", smallerTrade))
                     .isInstanceOf(InvalidInputException.class)
                     .hasMessageContainingAll("differs from the archived trade", "quantity=4");
+            assertNodeRejects(smallerTrade);
 
             assertThat(runDesk("bust-trade", tradeId, "--key", "bust"))
                     .contains("Bust trade " + tradeId
@@ -255,5 +260,24 @@ class CorrectionsTest {
         return cluster.runCommand(
                         Stream.concat(Stream.of("desk"), Stream.of(arguments)).toArray())
                 .assertSuccess();
+    }
+
+    /** B904. Bypasses {@link RiskDesk}, without any receipt and with those of the archived trade. */
+    private static void assertNodeRejects(Command.BustTrade bust) {
+        Duration timeout = Duration.ofSeconds(30);
+        List<String> receipts = IntStream.range(0, operator.getLayout().shardCount())
+                .map(operator.getLayout()::getShardGroup)
+                .mapToObj(group -> operator.call(group, new LedgerRequest.FindTrade(bust.tradeId()), timeout))
+                .flatMap(fills -> fills.join().stream())
+                .sorted(Comparator.comparing(side -> side.fill().side()))
+                .map(LedgerRequest.DatedFill::receipt)
+                .toList();
+        for (LedgerRequest.Submit request : List.of(
+                new LedgerRequest.Submit("bare", bust),
+                new LedgerRequest.Submit("other", bust, null, null, receipts))) {
+            assertThatThrownBy(() -> operator.call(operator.getLayout().getShardGroup(0), request, timeout)
+                            .join())
+                    .hasMessageContaining("receipts do not match");
+        }
     }
 }
