@@ -34,10 +34,8 @@ import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.escrow.policy.Uptime;
 import io.tidemark.protocol.GroupLayout;
-import io.tidemark.protocol.LotReservation;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.Counters;
@@ -47,6 +45,8 @@ import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
+import io.tidemark.protocol.lots.LotReservation;
+import io.tidemark.protocol.lots.OrderLots;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.protocol.wire.AllocationDecoder;
 import io.tidemark.protocol.wire.AmendOrderDecoder;
@@ -75,6 +75,7 @@ import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RegroupingProbeDecoder;
 import io.tidemark.protocol.wire.RelayedCancelDecoder;
 import io.tidemark.protocol.wire.RelayedCancelEncoder;
+import io.tidemark.protocol.wire.ReleaseAccountDecoder;
 import io.tidemark.protocol.wire.RemovalAckEncoder;
 import io.tidemark.protocol.wire.RemovalProbeDecoder;
 import io.tidemark.protocol.wire.RemoveOrderDecoder;
@@ -137,6 +138,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     private final BulkCancels cancels;
     private final LimitCancels limitCancels;
     private final DayCloser dayCloser;
+    private final LastOrderIds lastOrderIds;
+    private final int engineGroup;
     private final DirectCancels directCancels;
     private final DeskOrders deskOrders;
     private final Corrections corrections;
@@ -212,6 +215,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 layout, settings, deskOrders, matcher, limitCheck, reporter, suspendedContracts, outbox);
         cancels = new BulkCancels(selected, pool, orders, matcher, pacer, this::sendCompletion);
         limitCancels = new LimitCancels(settings, pool, orders, deskOrders, selected, matcher, pacer, writer);
+        engineGroup = layout.getEngineGroup(index);
+        lastOrderIds = new LastOrderIds(exchange.referenceData().getAccountCount());
         dayCloser = new DayCloser(
                 index, layout.gatewayCount(), settings, cancels, marks, reporter, suspendedContracts, outbox);
         directCancels = new DirectCancels(layout.gatewayCount(), settings, cancels, writer);
@@ -377,6 +382,12 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                         listReservations().stream().anyMatch(reservation -> reservation.account() == probe.account());
                 RegroupingProbes.forwardProbe(probe, isBusy, layout, writer);
             }
+            case ReleaseAccountDecoder.TEMPLATE_ID ->
+                lastOrderIds.respondToRelease(
+                        sourceGroup,
+                        engineGroup,
+                        Messages.wrapDecoder(new ReleaseAccountDecoder(), buffer, offset),
+                        writer);
             case RemovalProbeDecoder.TEMPLATE_ID -> writer.send(sourceGroup, writer.begin(new RemovalAckEncoder()));
             case EnableCancelOnDisconnectDecoder.TEMPLATE_ID ->
                 enableCancelOnDisconnect(
@@ -451,6 +462,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         directCancels.writeSnapshot(output);
         reservations.writeSnapshot(output);
         earlyCancels.writeSnapshot(output);
+        lastOrderIds.writeSnapshot(output);
         limitCancels.writeSnapshot(output);
         corrections.writeSnapshot(output);
         workingLots.writeSnapshot(output);
@@ -478,6 +490,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         directCancels.readSnapshot(input);
         reservations.readSnapshot(input);
         earlyCancels.readSnapshot(input);
+        lastOrderIds.readSnapshot(input);
         limitCancels.readSnapshot(input);
         corrections.readSnapshot(input, orders);
         workingLots.readSnapshot(input);
@@ -548,6 +561,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                     UsersImportedDecoder.TEMPLATE_ID -> settings.applyUserMessage(buffer, offset);
             case CloseDayDecoder.TEMPLATE_ID -> {
                 corrections.expireCorrections();
+                lastOrderIds.onDayClosed();
                 dayCloser.closeDay(Messages.wrapDecoder(new CloseDayDecoder(), buffer, offset)
                         .tradingDay());
             }
@@ -588,6 +602,9 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         order.setCancelsOnDisconnect(message.cancelOnDisconnectRaw() == Flag.TRUE.value());
         Reason cancelReason = directCancels.checkOrder(order);
         Reason endReason = checkEpochAndDay(order);
+        if (endReason == Reason.NONE) {
+            lastOrderIds.recordOrder(order.getAccount(), message.orderId());
+        }
         if (DeskOrderIds.isDeskOrder(message.reservableRequestId())) {
             boolean isCancelled = earlyCancels.takeCancel(gateway, order.getKey()) && endReason == Reason.NONE;
             corrections.onOrder(

@@ -114,6 +114,7 @@ public final class EngineFixture implements Outbox {
                         .gatewayQuantity(lacksGatewayLots ? 0 : quantity)
                         .refusal(Reason.NONE)
                         .reservableRequestId(0)
+                        .orderId(0)
                         .epoch(epoch)
                         .side(side)
                         .effect(Effect.OPEN)

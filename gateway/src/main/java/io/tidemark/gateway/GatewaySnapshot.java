@@ -1,5 +1,6 @@
 package io.tidemark.gateway;
 
+import io.tidemark.gateway.move.MovingAccounts;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -11,12 +12,19 @@ final class GatewaySnapshot {
     private final CloseComponents closes;
     private final PathComponents path;
     private final CancelComponents cancels;
+    private final MovingAccounts moves;
 
-    GatewaySnapshot(CoreComponents core, CloseComponents closes, PathComponents path, CancelComponents cancels) {
+    GatewaySnapshot(
+            CoreComponents core,
+            CloseComponents closes,
+            PathComponents path,
+            CancelComponents cancels,
+            MovingAccounts moves) {
         this.core = core;
         this.closes = closes;
         this.path = path;
         this.cancels = cancels;
+        this.moves = moves;
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -54,6 +62,7 @@ final class GatewaySnapshot {
         cancels.limitCancels.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
         core.warnings.writeSnapshot(output);
+        moves.writeSnapshot(output);
     }
 
     void readSnapshot(DataInput input) throws IOException {
@@ -92,5 +101,6 @@ final class GatewaySnapshot {
         cancels.limitCancels.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
         core.warnings.readSnapshot(input);
+        moves.readSnapshot(input);
     }
 }

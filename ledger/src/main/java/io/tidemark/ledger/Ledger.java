@@ -63,6 +63,7 @@ import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.user.UserStore;
+import io.tidemark.protocol.wire.AccountReleasedDecoder;
 import io.tidemark.protocol.wire.ArchiveCheckpointDecoder;
 import io.tidemark.protocol.wire.BarrierDecoder;
 import io.tidemark.protocol.wire.BeginRecoveryDecoder;
@@ -89,6 +90,7 @@ import io.tidemark.protocol.wire.LossReturnDecoder;
 import io.tidemark.protocol.wire.MarginTermsAckDecoder;
 import io.tidemark.protocol.wire.MarkChangeDecoder;
 import io.tidemark.protocol.wire.MarkConfirmationDecoder;
+import io.tidemark.protocol.wire.MovedPositionDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
 import io.tidemark.protocol.wire.PeerReportDecoder;
 import io.tidemark.protocol.wire.PollAgesDecoder;
@@ -200,7 +202,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         transfers.setAppliedListener(recorder::addTransfer);
         settlement.expiredPositions.setFillListener(recorder::addFill);
         review = new SettlementReview(shard, marks, feedMonitor, members, settlement);
-        receiver = new ChangeReceiver(shard, marks, members, corrector, limits, settlement, monitor, termsCredits);
+        receiver = new ChangeReceiver(
+                shard, marks, members, corrector, limits, settlement, monitor, termsCredits, confirmations);
         authority = new ChangeAuthority(
                 shard,
                 new CommandPlanner(shard.layout, shard.settings, marks::getPrice, settlement::getTradingDay),
@@ -259,6 +262,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 transfers.suspendWithdrawals();
                 if (shard.index == LedgerRequest.AUTHORITY_SHARD) {
                     leases.fenceActiveGateways();
+                    authority.onRecovery();
                 }
             }
             case LoggedCommandPartDecoder.TEMPLATE_ID ->
@@ -403,6 +407,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 deficits.onReport(sourceGroup, Messages.wrapDecoder(new DeficitReportDecoder(), buffer, offset));
             case ChangeAckDecoder.TEMPLATE_ID ->
                 authority.onAck(sourceGroup, Messages.wrapDecoder(new ChangeAckDecoder(), buffer, offset));
+            case AccountReleasedDecoder.TEMPLATE_ID -> authority.onAccountReleased(buffer, offset);
+            case MovedPositionDecoder.TEMPLATE_ID -> authority.onMovedPosition(buffer, offset);
             case RegroupingStatusDecoder.TEMPLATE_ID ->
                 authority.onRegroupingStatus(Messages.wrapDecoder(new RegroupingStatusDecoder(), buffer, offset));
             case CorrectionResultDecoder.TEMPLATE_ID ->

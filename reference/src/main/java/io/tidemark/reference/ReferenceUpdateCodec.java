@@ -21,6 +21,7 @@ import io.tidemark.reference.ReferenceUpdate.SetPriceLimits;
 import io.tidemark.reference.ReferenceUpdate.SetProductHalt;
 import io.tidemark.reference.codec.ArrayCodec;
 import io.tidemark.reference.model.Bounds;
+import io.tidemark.reference.model.Handover;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -53,8 +54,9 @@ final class ReferenceUpdateCodec {
     private static final int REMOVE_SPREAD = 41;
     private static final int SET_CALENDAR_CHARGE = 42;
     private static final int BEGIN_REGROUPING = 43;
-    private static final int MOVE_ACCOUNT = 44;
+    private static final int CHANGE_GROUP = 44;
     private static final int END_REGROUPING = 45;
+    private static final int SET_ACCOUNT_GATEWAY = 60;
 
     private ReferenceUpdateCodec() {}
 
@@ -129,8 +131,13 @@ final class ReferenceUpdateCodec {
             output.writeInt(update.account());
             output.writeUTF(update.group());
         } else if (source instanceof ReferenceUpdate.RegroupingUpdate update) {
-            output.writeByte(update instanceof ReferenceUpdate.MoveAccount ? MOVE_ACCOUNT : END_REGROUPING);
+            output.writeByte(update instanceof ReferenceUpdate.ChangeGroup ? CHANGE_GROUP : END_REGROUPING);
             output.writeInt(update.account());
+        } else if (source instanceof ReferenceUpdate.SetAccountGateway update) {
+            output.writeByte(SET_ACCOUNT_GATEWAY);
+            output.writeInt(update.account());
+            output.writeInt(update.gateway());
+            update.handover().writeTo(output);
         } else if (source instanceof ReferenceUpdate.SetSpread update) {
             output.writeByte(SET_SPREAD);
             output.writeInt(update.index());
@@ -176,8 +183,10 @@ final class ReferenceUpdateCodec {
             case REMOVE_SPREAD -> new ReferenceUpdate.RemoveSpread(input.readInt());
             case SET_CALENDAR_CHARGE -> new ReferenceUpdate.SetCalendarCharge(input.readUTF(), input.readLong());
             case BEGIN_REGROUPING -> new ReferenceUpdate.BeginRegrouping(input.readInt(), input.readUTF());
-            case MOVE_ACCOUNT -> new ReferenceUpdate.MoveAccount(input.readInt());
+            case CHANGE_GROUP -> new ReferenceUpdate.ChangeGroup(input.readInt());
             case END_REGROUPING -> new ReferenceUpdate.EndRegrouping(input.readInt());
+            case SET_ACCOUNT_GATEWAY ->
+                new ReferenceUpdate.SetAccountGateway(input.readInt(), input.readInt(), Handover.readFrom(input));
             case SET_DAILY_PRICES -> new SetDailyPrices(readPrices(input));
             default -> throw new IOException("unknown reference update type " + type);
         };

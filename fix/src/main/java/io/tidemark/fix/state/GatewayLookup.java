@@ -25,6 +25,9 @@ public interface GatewayLookup {
 
     UserStore getUsers();
 
+    /** Returns whether {@code account} is on this gateway, and is not moving. */
+    boolean takesOrders(int account);
+
     WarningBoard getWarnings();
 
     WarningAudience getAudience();

@@ -168,8 +168,17 @@ public final class SpreadExits {
             exit.baseline.copyAccount(positions.getHeldLots(), account.index, BASELINE_ACCOUNT);
         }
         if (rise <= 0 && deficit <= 0) {
-            permits.setStepLoss(account.member.index, exit.lossCents);
-            exitsByAccount.remove(account.index);
+            endExit(account);
+        }
+    }
+
+    /** If the account moves before the other leg has followed, the rise counts against the member's later steps. */
+    void endExit(AccountState account) {
+        Exit exit = exitsByAccount.remove(account.index);
+        if (exit != null) {
+            permits.setStepLoss(
+                    account.member.index,
+                    MarginMath.capCents(exit.lossCents + Math.max(0, computeRise(account, exit))));
             setExiting(account, false);
         }
     }

@@ -80,6 +80,7 @@ public final class EngineChannels {
                 .cancelOnDisconnect(cancelsOnDisconnect(order) ? Flag.TRUE : Flag.FALSE)
                 .gatewayQuantity(order.gatewayQuantity)
                 .refusal(refusal)
+                .orderId(order.orderId)
                 .reservableRequestId(
                         DeskOrderIds.isDeskOrder(order.orderId) ? order.orderId : order.getReservableRequestId());
         place.sendTo(contracts.getEngineGroup(order.contract));

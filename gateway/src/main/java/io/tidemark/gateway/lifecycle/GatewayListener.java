@@ -14,6 +14,9 @@ public interface GatewayListener {
      */
     void onAccountEvent(long position, int member, DirectBuffer buffer, int offset, int length);
 
+    /** Like {@link #onAccountEvent}, for a {@code MoveNotice}. It has the length of an event. */
+    default void onMoveNotice(long position, int member, DirectBuffer buffer, int offset, int length) {}
+
     /** Receives the response to a {@code MassCancel}, or to a request for an account of another gateway. */
     default void onRequestResult(long clientId, long requestId, Reason reason) {}
 

@@ -57,7 +57,7 @@ public final class PositionExpiries {
             }
         }
         for (AccountState account : accounts.getAccounts()) {
-            if (!awaitedAccounts.get(account.index)) {
+            if (!awaitedAccounts.get(account.index) && !account.isAbsent) {
                 positions
                         .getHeldLots()
                         .visitExpiredSides(
@@ -67,6 +67,17 @@ public final class PositionExpiries {
                 reserves.getExits().removeExpiredLots(account, referenceData);
             }
         }
+    }
+
+    /** Removes the positions in the {@code contracts} that had expired when the account left. Its next gateway reports later expiries. */
+    public void removeDepartedPositions(AccountState account, BitSet contracts) {
+        positions
+                .getHeldLots()
+                .visitExpiredSides(settings.getReferenceData(), account.index, (contract, isLong, lots) -> {
+                    if (contracts.get(contract)) {
+                        removeLots(account, contract, isLong, lots);
+                    }
+                });
     }
 
     public void endEntry() {

@@ -14,7 +14,6 @@ import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.state.Positions;
 import io.tidemark.gateway.state.UnconfirmedRequest;
-import io.tidemark.protocol.OrderLots;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.CreditChecks;
 import io.tidemark.protocol.admin.GatewayQuery;
@@ -24,6 +23,7 @@ import io.tidemark.protocol.admin.OrderPreview;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.UsageQuery;
 import io.tidemark.protocol.admin.WorkingLots;
+import io.tidemark.protocol.lots.OrderLots;
 import io.tidemark.protocol.user.UserStore;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.PositionStore;
@@ -103,10 +103,10 @@ public final class GatewayReader implements GroupView.GatewayView {
 
     /** Returns the indexes of the member's accounts on this gateway, in ascending order. */
     public int[] listAccounts(int member) {
-        GatewayMember state = accounts.findMember(member);
-        return state == null
-                ? new int[0]
-                : state.accounts.stream().mapToInt(account -> account.index).toArray();
+        return streamAccounts(member)
+                .filter(account -> !account.isAbsent)
+                .mapToInt(account -> account.index)
+                .toArray();
     }
 
     /** Returns the sequence number of the last event of one of this gateway's accounts, or 0. */
@@ -148,7 +148,7 @@ public final class GatewayReader implements GroupView.GatewayView {
         }
         long weightedLots = (long) order.gatewayLots * contracts.getWeight(order.contract);
         return new OrderLots(
-                settings.getReferenceData().getAccountGateway(order.account),
+                accounts.getGateway(),
                 order.key,
                 order.epoch,
                 order.account,
@@ -240,7 +240,8 @@ public final class GatewayReader implements GroupView.GatewayView {
         Page.Cursor start = query.start();
         // Ids compare as unsigned, so the negative ones of FIX orders come after Cursor.START.
         List<Order> selection = streamAccounts(member)
-                .filter(account -> account.index >= start.index() && isSelected.test(account.index))
+                .filter(account ->
+                        account.index >= start.index() && !account.isAbsent && isSelected.test(account.index))
                 .flatMap(account -> account.index == start.index()
                         ? orders.streamOrders(account, start.key())
                         : orders.streamOrders(account))

@@ -8,16 +8,17 @@ import io.tidemark.protocol.wire.EventBatchDecoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.Reason;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Sends events to a client of release 0.4.0 or earlier, which fails on a later reason. It gets the fills of the desk's corrections without
- * a reason, and cancels and rejects with the nearest reason that it knows.
+ * a reason, and cancels and rejects with the nearest reason that it knows. It gets no notice of a move.
  */
 public final class EarlierClientSink implements FrameSink {
     public static final int MAX_SCHEMA_VERSION = 4;
 
     private final FrameSink sink;
+    private final ExpandableArrayBuffer copy = new ExpandableArrayBuffer();
     private final AccountEventDecoder decoder = new AccountEventDecoder();
 
     public EarlierClientSink(FrameSink sink) {
@@ -34,28 +35,37 @@ public final class EarlierClientSink implements FrameSink {
         if (Messages.getTemplateId(buffer, offset) != EventBatchDecoder.TEMPLATE_ID) {
             return sink.send(buffer, offset, length);
         }
-        UnsafeBuffer copy = null;
-        for (int start = EventBatchWriter.HEADER_LENGTH; start < length; start += EventRing.EVENT_LENGTH) {
-            Reason reason =
-                    Messages.wrapDecoder(decoder, buffer, offset + start).reason();
-            Reason earlierReason = toEarlierReason(reason);
-            if (earlierReason != reason) {
-                if (copy == null) {
-                    copy = new UnsafeBuffer(new byte[length]);
-                    copy.putBytes(0, buffer, offset, length);
-                }
-                new AccountEventEncoder()
-                        .wrap(copy, start + Messages.HEADER_LENGTH)
-                        .reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : earlierReason);
+        int copyLength = EventBatchWriter.HEADER_LENGTH;
+        copy.putBytes(0, buffer, offset, copyLength);
+        for (int start = copyLength; start < length; start += EventRing.EVENT_LENGTH) {
+            if (Messages.getTemplateId(buffer, offset + start) == AccountEventDecoder.TEMPLATE_ID) {
+                copy.putBytes(copyLength, buffer, offset + start, EventRing.EVENT_LENGTH);
+                replaceReason(copyLength);
+                copyLength += EventRing.EVENT_LENGTH;
             }
         }
-        return copy == null ? sink.send(buffer, offset, length) : sink.send(copy, 0, length);
+        return sink.send(copy, 0, copyLength);
+    }
+
+    private void replaceReason(int offset) {
+        Reason reason = Messages.wrapDecoder(decoder, copy, offset).reason();
+        Reason earlierReason = toEarlierReason(reason);
+        if (earlierReason != reason) {
+            new AccountEventEncoder()
+                    .wrap(copy, offset + Messages.HEADER_LENGTH)
+                    .reason(decoder.eventType() == EventType.FILLED ? Reason.NONE : earlierReason);
+        }
     }
 
     private static Reason toEarlierReason(Reason reason) {
         return switch (reason) {
-            case LIQUIDATION, TRADE_BUSTED, TRADE_ENTERED, POSITION_TRANSFERRED, ACCOUNT_REGROUPED, SELF_MATCH ->
-                Reason.CANCEL_REQUESTED;
+            case LIQUIDATION,
+                    TRADE_BUSTED,
+                    TRADE_ENTERED,
+                    POSITION_TRANSFERRED,
+                    ACCOUNT_REGROUPED,
+                    ACCOUNT_MOVED,
+                    SELF_MATCH -> Reason.CANCEL_REQUESTED;
             case ACCOUNT_CREDIT_LIMIT -> Reason.INSUFFICIENT_FUNDS;
             case ACCOUNT_POSITION_LIMIT, PRODUCT_NOT_ALLOWED, CLOSE_ONLY -> Reason.MEMBER_POSITION_LIMIT;
             case ACCOUNT_ORDER_SIZE, MAX_ORDER_VALUE -> Reason.MAX_ORDER_SIZE;

@@ -158,7 +158,7 @@ public final class RecoveryCheck {
     private PositionStore verifyPositions() {
         ReferenceData data = exchange.getReferenceData();
         PositionStore positions = openingBooks.createPositionStore(account -> true);
-        exchange.getEvents().stream()
+        exchange.listEventsInSequence().stream()
                 .filter(event -> event.type() == HistoryType.FILLED || event.type() == HistoryType.EXPIRED)
                 .forEach(fill -> fill.applyFill(positions, data));
         for (int account = 0; account < data.getAccountCount(); account++) {
