@@ -21,6 +21,17 @@ The gateways' logs of each build were replayed on one thread. The machine was sh
 
 The remaining passes are those of small accounts. A cache with identical results had gained [1 to 3%](../gateway-core.md).
 
+**Cost.** A reserve now grows between passes and then falls, which moves more funds. These are `benchmarks/run policies` on 3 s of the same tape, where 0.11 is one order:
+
+| A pass once the sum exceeds the base by | Passes | Requests to shards in 1,000 orders, second half, at commits of 2 and 6 ms | False rejects in 100,000 |
+|---|---|---|---|
+| Before | 0.88 | 11.3, 12.5 | 0.11, 0.67 |
+| **Half of the slice** | 0.54 | 13.5, 14.9 | 0.11, 1.33 |
+| An eighth, and the slack | 0.59 | 12.5, 13.6 | 0.11, 1.67 |
+| 1/32, and the slack | 0.78 | 11.8, 13.4 | 0.11, 1.00 |
+
+*Rejected:* no pass when a small account's last order ends. It saved 4% of the ordinary tape's passes, or about 1% of the time, for one more special case.
+
 **B903.** A grant resumed an account's whole queue of up to 16,384 requests in one entry, which stalled the event loop for 55 to 80 ms. An entry now decides 512 of them, plus as many as it has queued itself,
 plus one for each further account.
 
