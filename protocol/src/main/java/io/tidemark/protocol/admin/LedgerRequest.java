@@ -226,7 +226,7 @@ public sealed interface LedgerRequest<R> extends AdminRequest<R> {
         }
     }
 
-    /** @param receipt proves to shard 0 that the archive has this fill */
+    /** The {@code receipt} proves to shard 0 that the archive has this fill. */
     record DatedFill(int tradingDay, ArchiveQuery.Fill fill, String receipt) {}
 
     /** Lists the spreads by priority. */

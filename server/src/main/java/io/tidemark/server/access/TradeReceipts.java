@@ -35,7 +35,7 @@ public final class TradeReceipts {
         return new LedgerRequest.DatedFill(datedFill.tradingDay(), fill, computeReceipt(terms, fill.side()));
     }
 
-    /** @throws InvalidInputException if {@code request} is a bust that lacks the receipt of a side */
+    /** Throws an {@link InvalidInputException} if {@code request} is a bust that lacks the receipt of a side. */
     public void checkReceipts(LedgerRequest.Submit request) {
         if (request.command() instanceof Command.BustTrade bust
                 && !List.of(computeReceipt(bust, Side.BUY), computeReceipt(bust, Side.SELL))
