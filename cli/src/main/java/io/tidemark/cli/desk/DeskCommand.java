@@ -3,6 +3,7 @@ package io.tidemark.cli.desk;
 import io.tidemark.cli.desk.correction.PositionCommands;
 import io.tidemark.cli.desk.correction.SpreadCommands;
 import io.tidemark.cli.desk.limits.AccountLimitCommands;
+import io.tidemark.cli.desk.limits.ProtectionCommands;
 import io.tidemark.cli.desk.usage.UsageCommands;
 import io.tidemark.cli.desk.user.MemberTokenCommand;
 import io.tidemark.cli.desk.user.UserCommands;
@@ -25,6 +26,9 @@ import picocli.CommandLine.Command;
             ControlCommands.SetMaxOrderSize.class,
             AccountLimitCommands.SetAccountLimit.class,
             AccountLimitCommands.ImportAccountLimits.class,
+            ProtectionCommands.SetPriceBand.class,
+            ProtectionCommands.SetMaxOrderValue.class,
+            ProtectionCommands.SetRateLimit.class,
             ListingCommands.SetPriceLimits.class,
             ListingCommands.Halt.class,
             ListingCommands.Resume.class,
@@ -67,6 +71,7 @@ import picocli.CommandLine.Command;
             ReportCommands.ListOrders.class,
             ReportCommands.ListLimits.class,
             AccountLimitCommands.ListAccountLimits.class,
+            ProtectionCommands.ListProtections.class,
             UsageCommands.ListUsage.class,
             UsageCommands.ListWarnings.class,
             UsageCommands.PreviewOrder.class,

@@ -109,6 +109,7 @@ public final class RequestValidator {
         Order order = request.isReplace ? orders.findOrder(account.index, request.orderId) : null;
         return order != null
                 && request.quantity > order.filledQuantity
+                && (order.firstPending != null || request.price == order.price)
                 && versions.computeFigures(order).isReduction(request.quantity, request.price);
     }
 

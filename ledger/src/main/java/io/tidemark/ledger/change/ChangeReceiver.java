@@ -31,6 +31,7 @@ import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.MovedPositionEncoder;
 import io.tidemark.protocol.wire.OperatorMarkDecoder;
 import io.tidemark.protocol.wire.PriceBoundDecoder;
+import io.tidemark.protocol.wire.ProtectionUpdateDecoder;
 import io.tidemark.protocol.wire.ReferenceChangeDecoder;
 import io.tidemark.protocol.wire.RegroupingProbeDecoder;
 import io.tidemark.protocol.wire.TokenStatusDecoder;
@@ -125,6 +126,8 @@ public final class ChangeReceiver {
             case KillSwitchDecoder.TEMPLATE_ID -> shard.settings.applyKillSwitch(buffer, offset);
             case AccountLimitUpdateDecoder.TEMPLATE_ID ->
                 shard.settings.getAccountLimits().applyUpdate(buffer, offset);
+            case ProtectionUpdateDecoder.TEMPLATE_ID ->
+                shard.settings.getProtections().applyUpdate(buffer, offset);
             case CloseExemptionDecoder.TEMPLATE_ID -> {
                 // Only gateways keep the exemptions.
             }

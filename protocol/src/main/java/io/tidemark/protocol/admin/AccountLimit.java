@@ -4,12 +4,16 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonInclude.Include;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.admin.FixedPoint.Cents;
+import io.tidemark.protocol.base.InvalidInputException;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The limits of an account. The exchange and the account's member each have their own, and the stricter value binds. */
 public final class AccountLimit {
+    /** Of one command. Shard 0 applies it in one log entry, which must take far less than the election timeout. */
+    public static final int MAX_UPDATE_COUNT = 2_000;
+
     /** The ordinals are stored. */
     public enum Kind {
         /** In cents: the account's margin requirement, plus what its orders freeze. */
@@ -22,12 +26,14 @@ public final class AccountLimit {
         MAX_SHORT,
         /** As a number, it is 0 if the account may only close, and otherwise 1. */
         CLOSE_ONLY,
+        /** Replaces the self-match id of the account's new orders. The exchange's takes precedence over the member's. */
+        SELF_MATCH_ID,
         /** The only products in which the account may open. It is no number. */
         PRODUCTS;
 
         /** Returns whether a product can have a value of its own. */
         public boolean isPerProduct() {
-            return this != CREDIT && this != PRODUCTS;
+            return this != CREDIT && this != SELF_MATCH_ID && this != PRODUCTS;
         }
 
         /** Returns the number of decimals in the text of a value. */
@@ -45,6 +51,7 @@ public final class AccountLimit {
             @Nullable Long maxLong,
             @Nullable Long maxShort,
             @Nullable Boolean closeOnly,
+            @Nullable Long selfMatchId,
             @Nullable List<String> products) {
         public static final Values NONE = create(kind -> null, null);
 
@@ -57,6 +64,7 @@ public final class AccountLimit {
                     numbers.apply(Kind.MAX_LONG),
                     numbers.apply(Kind.MAX_SHORT),
                     opening == null ? null : opening == 0,
+                    numbers.apply(Kind.SELF_MATCH_ID),
                     products);
         }
 
@@ -80,6 +88,7 @@ public final class AccountLimit {
                 case MAX_LONG -> maxLong;
                 case MAX_SHORT -> maxShort;
                 case CLOSE_ONLY -> closeOnly == null ? null : Long.valueOf(closeOnly ? 0 : 1);
+                case SELF_MATCH_ID -> selfMatchId;
                 case PRODUCTS -> null;
             };
         }
@@ -111,4 +120,12 @@ public final class AccountLimit {
             Values limits) {}
 
     private AccountLimit() {}
+
+    /** {@code updates} is null if the JSON omits it, which {@link AdminJson#read} reports. */
+    static void checkUpdateCount(@Nullable List<Update> updates) {
+        if (updates != null && updates.size() > MAX_UPDATE_COUNT) {
+            throw new InvalidInputException(
+                    "updates has " + updates.size() + " rows, and the maximum is " + MAX_UPDATE_COUNT);
+        }
+    }
 }

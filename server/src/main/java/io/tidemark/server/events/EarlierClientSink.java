@@ -57,7 +57,7 @@ public final class EarlierClientSink implements FrameSink {
         }
     }
 
-    private static Reason toEarlierReason(Reason reason) {
+    public static Reason toEarlierReason(Reason reason) {
         return switch (reason) {
             case LIQUIDATION,
                     TRADE_BUSTED,

@@ -4,7 +4,6 @@ import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.AccountLimit.Kind;
-import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.reference.csv.CsvReader;
 import io.tidemark.reference.model.Bounds;
@@ -28,7 +27,9 @@ final class AccountLimitFile {
 
     /** Other columns are ignored, unless their name suggests a limit that would then be missing. */
     private static final Pattern LIMIT_LIKE_NAME =
-            Pattern.compile("max|limit|cred|clos|prod|long|short|q(uanti)?ty|contract|symbol");
+            Pattern.compile("max|limit|cred|clos|prod|long|short|q(uanti)?ty|contract|symbol|match");
+
+    private static final int MAX_ROW_COUNT = 1_000_000;
 
     private AccountLimitFile() {}
 
@@ -46,7 +47,7 @@ final class AccountLimitFile {
             csv.forEachRow(() -> {
                 Optional.ofNullable(readRow(name -> Objects.requireNonNull(columns.get(name))))
                         .ifPresent(updates::add);
-                Bounds.checkRange("the row count", updates.size(), 0, Command.MAX_ROW_COUNT);
+                Bounds.checkRange("the row count", updates.size(), 0, MAX_ROW_COUNT);
             });
         });
         if (updates.isEmpty()) {
