@@ -142,6 +142,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                         core.contracts,
                         core.positions,
                         core.margins,
+                        core.engines,
                         path.protections,
                         path.limits,
                         usageReader));
@@ -319,7 +320,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
             case OrderAdmittedDecoder.TEMPLATE_ID -> path.lifecycle.onAdmitted(wrapDecoder(admitted, buffer, offset));
             case LotsReservedDecoder.TEMPLATE_ID ->
                 path.lifecycle.onLotsReserved(wrapDecoder(reserved, buffer, offset));
-            case OrderFilledDecoder.TEMPLATE_ID -> path.lifecycle.onFilled(wrapDecoder(filled, buffer, offset));
+            case OrderFilledDecoder.TEMPLATE_ID -> {
+                cancels.limitCancels.beforeFill(
+                        wrapDecoder(filled, buffer, offset).orderKey());
+                path.lifecycle.onFilled(filled);
+            }
             case PriceSetDecoder.TEMPLATE_ID -> {
                 core.contracts.onPriceSet(buffer, offset);
                 closes.reviews.onMarksChanged();

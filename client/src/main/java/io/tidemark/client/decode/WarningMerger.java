@@ -1,8 +1,9 @@
 package io.tidemark.client.decode;
 
 import io.tidemark.protocol.admin.LimitUse;
+import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.warning.WarningUpdate;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,8 +13,8 @@ public final class WarningMerger {
     private static final class Limit {
         LimitUse latest;
 
-        /** The gateways that list it. */
-        final BitSet gateways = new BitSet();
+        /** Of the gateways that list it. */
+        final Map<Integer, LimitUse> rowsByGateway = new HashMap<>();
 
         Limit(LimitUse latest) {
             this.latest = latest;
@@ -30,22 +31,29 @@ public final class WarningMerger {
 
     public void applyUpdate(int gateway, WarningUpdate update) {
         if (update.isComplete()) {
-            limitsByName.values().forEach(limit -> limit.gateways.clear(gateway));
+            limitsByName.values().forEach(limit -> limit.rowsByGateway.remove(gateway));
         }
         for (LimitUse row : update.rows()) {
             Limit limit = limitsByName.computeIfAbsent(
                     row.formatName(), name -> new Limit(createEnd(row, /* timeUs= */ Long.MIN_VALUE)));
-            limit.gateways.set(gateway);
+            limit.rowsByGateway.put(gateway, row);
             if (row.timeUs() > limit.latest.timeUs()) {
                 setLatest(limit, row);
             }
         }
         if (update.isComplete()) {
+            limitsByName.values().forEach(this::discardUnlistedRow);
+            limitsByName.values().removeIf(limit -> limit.rowsByGateway.isEmpty());
+        }
+    }
+
+    private void discardUnlistedRow(Limit limit) {
+        if (limit.rowsByGateway.isEmpty()) {
             // The user has lost the account or the group, or the warning has ended long ago.
-            limitsByName.values().stream()
-                    .filter(limit -> limit.gateways.isEmpty())
-                    .forEach(limit -> setLatest(limit, createEnd(limit.latest, limit.latest.timeUs())));
-            limitsByName.values().removeIf(limit -> limit.gateways.isEmpty());
+            setLatest(limit, createEnd(limit.latest, limit.latest.timeUs()));
+        } else if (limit.latest.scope() == Scope.ACCOUNT && limit.rowsByGateway.size() == 1) {
+            // After a move, the row of the account's new gateway can be the older one.
+            setLatest(limit, limit.rowsByGateway.values().iterator().next());
         }
     }
 

@@ -44,6 +44,19 @@ class WarningMergerTest {
         assertThat(levels).containsExactly(70, 0, 70);
     }
 
+    /** B1052. */
+    @Test
+    void newGatewayOfAMovedAccountDecidesItsLevel() {
+        applyUpdate(0, /* isComplete= */ true, createAccountRow(90, 2));
+        applyUpdate(1, /* isComplete= */ true, createAccountRow(70, 1));
+        applyUpdate(0, /* isComplete= */ true);
+        assertThat(levels).containsExactly(90, 70);
+    }
+
+    private static LimitUse createAccountRow(int level, long timeUs) {
+        return LimitUse.create(Scope.ACCOUNT, "A", LimitKind.LONG_POSITION, "P", level, 100, level, timeUs);
+    }
+
     private void applyUpdate(int gateway, boolean isComplete, LimitUse... rows) {
         var update = new WarningUpdate(isComplete, List.of(rows));
         WarningUpdate decoded = WarningUpdate.decodeMessage(new UnsafeBuffer(update.encodeMessage()), 0);

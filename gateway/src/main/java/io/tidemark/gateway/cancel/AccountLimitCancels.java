@@ -12,6 +12,7 @@ import io.tidemark.gateway.state.Contracts;
 import io.tidemark.gateway.state.Order;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.protocol.MessageWriter;
+import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.limits.LimitTable;
@@ -28,10 +29,13 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * Cancels the orders that exceed their account's new limits. Those can still fill meanwhile, so the account is reviewed again when they
+ * Cancels the orders that exceed their account's new limits, or its limits after a bust. Those can still fill meanwhile, so the account is reviewed again when they
  * have ended. The change is acknowledged once a review of each of its accounts has found no such order.
  */
 public final class AccountLimitCancels {
+    /** The source of a review that no group awaits. */
+    private static final int NO_GROUP = -1;
+
     private static final class Change {
         final int sourceGroup;
         final long number;
@@ -96,6 +100,17 @@ public final class AccountLimitCancels {
         }
     }
 
+    /** Precedes the fill, which can end its order. A bust is the only fill that has passed no check of the limits. */
+    public void beforeFill(long orderKey) {
+        Order order = orders.getByKey(orderKey);
+        if (DeskOrderIds.getKind(order.orderId) == Reason.TRADE_BUSTED
+                && accounts.getAccount(order.account).limits != null) {
+            var change = new Change(NO_GROUP, /* number= */ 0);
+            change.dueAccounts.add(order.account);
+            changes.add(change);
+        }
+    }
+
     /** Returns whether the change that ends needs a review. If so, this class acknowledges it. */
     public boolean tryDeferAck(int sourceGroup, long changeNumber) {
         if (changedAccounts.isEmpty()) {
@@ -124,7 +139,9 @@ public final class AccountLimitCancels {
         for (Iterator<Change> remaining = changes.iterator(); remaining.hasNext(); ) {
             Change change = remaining.next();
             if (change.dueAccounts.isEmpty() && change.laterAccounts.isEmpty()) {
-                ExchangeSettings.acknowledgeChange(change.sourceGroup, change.number, writer);
+                if (change.sourceGroup != NO_GROUP) {
+                    ExchangeSettings.acknowledgeChange(change.sourceGroup, change.number, writer);
+                }
                 remaining.remove();
             }
         }

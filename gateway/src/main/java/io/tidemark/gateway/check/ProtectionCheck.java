@@ -41,8 +41,13 @@ public final class ProtectionCheck {
         if (canTradeMore && limitPrice(order.contract, order.isBuy, request.price) != request.price) {
             return Reason.PRICE_BAND;
         }
-        boolean raisesValue = request.quantity > order.quantity || Math.abs(request.price) > Math.abs(order.price);
-        return raisesValue ? checkValue(request, order.contract, request.quantity - order.filledQuantity) : Reason.NONE;
+        return canRaiseValue(request, order)
+                ? checkValue(request, order.contract, request.quantity - order.filledQuantity)
+                : Reason.NONE;
+    }
+
+    static boolean canRaiseValue(Request replace, Order order) {
+        return replace.quantity > order.quantity || Math.abs(replace.price) > Math.abs(order.price);
     }
 
     /** Returns the worst price at which a new order may trade. Only a market order can reach beyond the band here. */

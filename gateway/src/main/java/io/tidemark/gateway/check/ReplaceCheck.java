@@ -116,7 +116,13 @@ public final class ReplaceCheck {
                 order,
                 margin + contracts.computeOpeningLoss(order.contract, order.isBuy, request.price, margin));
         if (requirement.lots == 0 && (requirement.cents == 0 || canKeepFreeze(request, order, margin))) {
-            return admitReducingVersion(request, account, order);
+            // A higher price needs no funds under a minimum margin, or after a lower margin rate.
+            Reason excess = account.limits != null
+                            && ProtectionCheck.canRaiseValue(request, order)
+                            && !versions.isReduction(request.quantity, request.price)
+                    ? limits.checkTerms(request, account.limits, contracts.getProduct(order.contract), requirement)
+                    : Reason.NONE;
+            return excess == Reason.NONE ? admitReducingVersion(request, account, order) : Outcome.denied(excess);
         }
         if (requirement.cents > Money.MAX_CENTS - order.frozen) {
             return Outcome.denied(Reason.INVALID_QUANTITY);

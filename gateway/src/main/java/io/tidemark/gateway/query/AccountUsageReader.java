@@ -32,6 +32,7 @@ public record AccountUsageReader(
                 query,
                 data,
                 key -> key.scope() == Scope.ACCOUNT
+                        && (query.history() || !accounts.getAccount(key.owner()).isAbsent)
                         && (query.member() == null || data.getAccountMember(key.owner()) == member)
                         && (accountFilter == null || accountFilter.test(key.owner())));
     }
@@ -51,7 +52,8 @@ public record AccountUsageReader(
             if (rows.size() >= Page.MAX_ROW_COUNT) {
                 return new Page<>(rows, new Page.Cursor(account.index, 0));
             }
-            if (account.index >= query.start().index()
+            if (!account.isAbsent
+                    && account.index >= query.start().index()
                     && (query.account() == null ? isPermitted.test(account.index) : account.index == selected)) {
                 rows.addAll(listUses(account, product));
             }

@@ -2,6 +2,7 @@ package io.tidemark.gateway.query;
 
 import io.tidemark.gateway.check.AccountLimitCheck;
 import io.tidemark.gateway.check.ProtectionCheck;
+import io.tidemark.gateway.credit.EngineChannels;
 import io.tidemark.gateway.credit.SampledMargins;
 import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.request.Request;
@@ -32,6 +33,7 @@ public record OrderPreviews(
         Contracts contracts,
         Positions positions,
         SampledMargins margins,
+        EngineChannels engines,
         ProtectionCheck protections,
         AccountLimitCheck limits,
         AccountUsageReader usage) {
@@ -39,7 +41,7 @@ public record OrderPreviews(
         ReferenceData data = contracts.getTerms();
         AccountState account = accounts.findAccount(
                 data.requireOwnAccount(data.requireMember(query.member()), query.account(), accountFilter));
-        if (account == null) {
+        if (account == null || account.isAbsent) {
             throw new InvalidInputException("account " + Decimals.quote(query.account()) + " is on another gateway");
         } else if (query.side() == Side.NULL_VAL || query.effect() == Effect.NULL_VAL) {
             throw new InvalidInputException("side must be buy or sell, and effect must be open, close or auto");
@@ -63,6 +65,8 @@ public record OrderPreviews(
             reason = Reason.MAX_ORDER_SIZE;
         } else if (account.isBlocked) {
             reason = account.getBlockReason();
+        } else if (!engines.isResponsive(request.contract)) {
+            reason = Reason.ENGINE_UNAVAILABLE;
         } else {
             reason = protections.checkNewOrder(request);
         }

@@ -9,7 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which users of one gateway see a warning. A user with a list of accounts sees only those accounts' warnings. */
+/** Decides which users of one gateway see a warning. A user with a list of accounts sees only those accounts' warnings, and only an account's current gateway reports them. */
 public final class WarningAudience {
     private final int gateway;
     private final Supplier<ReferenceData> referenceData;
@@ -18,6 +18,7 @@ public final class WarningAudience {
     private @Nullable ReferenceData cachedData;
     private Map<Integer, BitSet> membersByGroup = Map.of();
     private long groupVersion;
+    private long moveCount;
 
     public WarningAudience(int gateway, Supplier<ReferenceData> referenceData) {
         this.gateway = gateway;
@@ -32,7 +33,8 @@ public final class WarningAudience {
         }
         return switch (key.scope()) {
             case ACCOUNT ->
-                members.test(data.getAccountMember(key.owner()))
+                data.getAccountGateway(key.owner()) == gateway
+                        && members.test(data.getAccountMember(key.owner()))
                         && (accounts == null || accounts.containsAccount(key.owner()));
             case MEMBER -> accounts == null && members.test(key.owner());
             case GROUP ->
@@ -46,14 +48,16 @@ public final class WarningAudience {
     public long getVersion() {
         ReferenceData data = referenceData.get();
         getMembersByGroup();
-        return groupVersion + data.getProductCount() + data.getMemberCount();
+        return groupVersion + moveCount + data.getProductCount() + data.getMemberCount();
     }
 
     private Map<Integer, BitSet> getMembersByGroup() {
         ReferenceData data = referenceData.get();
         if (data != cachedData) {
             Map<Integer, BitSet> current = new HashMap<>();
+            moveCount = 0;
             for (int account = 0; account < data.getAccountCount(); account++) {
+                moveCount += data.getMoveCount(account);
                 if (data.getAccountGateway(account) == gateway
                         && data.getAccountGroup(account) != ReferenceData.NO_GROUP) {
                     current.computeIfAbsent(data.getAccountGroup(account), group -> new BitSet())

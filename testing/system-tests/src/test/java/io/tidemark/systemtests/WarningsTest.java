@@ -114,7 +114,7 @@ class WarningsTest {
         }
     }
 
-    private static void checkQueries(TestCluster cluster, String aliceToken) throws Exception {
+    private void checkQueries(TestCluster cluster, String aliceToken) throws Exception {
         assertThat(cluster.runCommand("desk", "warnings").assertSuccess())
                 .containsPattern("member +ACME +funds +700.00 +1,000.00 +70%");
         assertThat(cluster.runCommand("desk", "usage", "ACME").assertSuccess())
@@ -130,6 +130,23 @@ class WarningsTest {
         assertThat(cluster.runCommand("desk", "preview-order", "ACME", "A1", "bid", "4", "X1")
                         .errorOutput())
                 .contains("'bid' is not buy or sell");
+
+        // B1054: the member's funds do not cover this order, and alice may not read them.
+        assertThat(CommandResult.runCommand(
+                                "desk",
+                                "preview-order",
+                                "ACME",
+                                "A1",
+                                "buy",
+                                "4",
+                                "X1",
+                                "100",
+                                "--url",
+                                "http://" + cluster.awaitLeader("ledger-0").httpAddress(),
+                                "--token-file",
+                                directory.resolve("alice.token"))
+                        .assertSuccess())
+                .contains("the member's funds and limits were not checked");
 
         var api = new ApiTestClient(cluster.awaitLeader("ledger-0"), aliceToken, Map.of());
         assertThat(api.readJson("/members/ACME/warnings?history=true").get("rows"))

@@ -104,7 +104,11 @@ public final class UsageCommands {
             path = addParameter(addParameter(addParameter(path, "contract", contract), "side", side), "effect", effect);
             JsonNode preview = client.readJson(addParameter(addParameter(path, "quantity", quantity), "price", price));
             String reason = preview.get("reason").asString();
-            printResult(preview, reason.equals("none") ? "The order fits." : "The order would be rejected: " + reason);
+            String successText =
+                    preview.get("limits").findValuesAsString("scope").contains("member")
+                            ? "The order fits."
+                            : "The order fits its account; the member's funds and limits were not checked, because this user may not read them.";
+            printResult(preview, reason.equals("none") ? successText : "The order would be rejected: " + reason);
             if (!printsJson) {
                 printRows(
                         List.of(preview),
