@@ -29,3 +29,13 @@ a probe follows the last fills to every shard; one reference update switches the
 ## Checks
 
 `MoveModel` has eight rules, and finds a violation without each of them. Half of the simulator's seeds move accounts. The first 60 seeds completed 2,932 commands, and left 101 accounts that had moved from a lost gateway.
+
+## Moving a node to another host
+
+`cluster move-node` keeps a node's replicas and loops, so the routes of running peers stay valid, and only their addresses change. Two things needed more than an edit:
+
+- An old process that still ran, or returned, counted as the same replica as its successor. `PeerHello` now has an incarnation.
+- The preferred leaders follow from the hosts. Nodes with different files would have handed a group back and forth, so they use `original_host`.
+
+Not built: moving one replica between two shared nodes, and adding a gateway or an engine. About 100 places size an array by the layout or infer a role from a group's number,
+20 of them in snapshots.

@@ -869,6 +869,8 @@
     <field name="openingDigest" id="5" type="int64" description="Of the opening data and the settings that all nodes must share"/>
     <field name="nonceHigh" id="6" type="int64"/>
     <field name="nonceLow" id="7" type="int64"/>
+    <field name="sourceIncarnation" id="8" type="int32" sinceVersion="5"/>
+    <field name="targetIncarnation" id="9" type="int32" sinceVersion="5" description="The highest that the sender knows"/>
   </sbe:message>
 
   <!-- The second frame of each end. -->

@@ -245,7 +245,11 @@ public final class Node implements AutoCloseable {
                     .map(replica -> new NodeSettings(topology, replica, lostReplicas.applyAsInt(replica.getGroup())))
                     .toList();
             var identity = new PeerIdentity(
-                    replicaIds.get(0), topology.nodes().size(), topology.clusterId(), openingDigest, secret);
+                    replicaIds.get(0),
+                    process.addresses().getIncarnations(),
+                    topology.clusterId(),
+                    openingDigest,
+                    secret);
             openedLoops.add(CompletableFuture.supplyAsync(
                     () -> {
                         try {

@@ -69,11 +69,7 @@ final class ReplicaLoop {
                 topology,
                 replicaSettings.stream().map(settings -> settings.node().id()).toList());
         connections = new TcpNetwork(
-                identity,
-                topology.nodes().stream().map(ReplicaDefinition::address).toList(),
-                routes::isPartner,
-                process.tlsContext(),
-                loop);
+                identity, process.addresses()::listAddresses, routes::isPartner, process.tlsContext(), loop);
         SharedConnections shared = process.sharedConnections();
         router = new MessageRouter(loop, routes, shared.createNetwork(routes, connections), routersByReplica);
         loop.addPoller(this::replicateEntries);

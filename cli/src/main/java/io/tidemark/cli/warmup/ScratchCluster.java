@@ -122,7 +122,9 @@ final class ScratchCluster implements AutoCloseable {
                     ports.reserveLoopbackPort(),
                     fixAddress,
                     node.bindHost(),
-                    node.dataDirectory()));
+                    node.dataDirectory(),
+                    node.incarnation(),
+                    node.originalHost()));
         }
         return new Topology(
                 planned.clusterId(),

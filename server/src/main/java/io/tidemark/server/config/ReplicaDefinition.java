@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param address where clients and peers reach it
  * @param fixAddress present only on a gateway that serves FIX
  * @param bindHost the local address of its listeners
+ * @param incarnation rises when its process moves to another machine
+ * @param originalHost its host before the first move. It determines the preferred leaders, on which running nodes must agree
  */
 public record ReplicaDefinition(
         int id,
@@ -24,7 +26,9 @@ public record ReplicaDefinition(
         Endpoint httpAddress,
         @Nullable Endpoint fixAddress,
         String bindHost,
-        Path dataDirectory) {
+        Path dataDirectory,
+        int incarnation,
+        String originalHost) {
     private static final Pattern LOOPBACK_HOST = Pattern.compile("localhost|::1|127(\\.[0-9]{1,3}){3}");
 
     public static String formatName(GroupLayout layout, int node) {

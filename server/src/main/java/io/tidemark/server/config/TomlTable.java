@@ -16,7 +16,7 @@ import tools.jackson.databind.node.StringNode;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /** A table of a TOML file. Errors name the file, the table and the key, but never a value, which may be a secret. */
-final class TomlTable {
+public final class TomlTable {
     private static final TomlMapper MAPPER = new TomlMapper();
 
     private final String location;
@@ -48,7 +48,7 @@ final class TomlTable {
     }
 
     /** Returns {@code value} as a TOML basic string, whose escapes are those of JSON. */
-    static String quoteString(Object value) {
+    public static String quoteString(Object value) {
         return StringNode.valueOf(value.toString()).toString();
     }
 

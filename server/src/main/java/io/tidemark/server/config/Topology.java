@@ -87,6 +87,14 @@ public record Topology(
         return process.listReplicaIds().stream().map(nodes::get).toList();
     }
 
+    /** Returns the highest incarnation among the replicas of {@code process}, which differ after a new placement. */
+    public int getIncarnation(ProcessConfig process) {
+        return listReplicas(process).stream()
+                .mapToInt(ReplicaDefinition::incarnation)
+                .max()
+                .orElseThrow();
+    }
+
     /** Returns how many processes share the cores and, presumably, the disk of {@code node}, including its own. */
     public int countProcessesOnHost(ReplicaDefinition node) {
         return (int) processes.stream()
@@ -107,7 +115,7 @@ public record Topology(
         List<ReplicaDefinition> leaders = listPreferredLeaders(group);
         ReplicaDefinition leader = leaders.get(group);
         long rank = leaders.stream()
-                .filter(other -> isOnSameHost(other, leader)
+                .filter(other -> other.originalHost().equals(leader.originalHost())
                         && ReplicaIds.getReplica(other.id()) == ReplicaIds.getReplica(leader.id()))
                 .count();
         return 2 - (int) (rank % 2);
@@ -153,7 +161,7 @@ public record Topology(
     private List<Object> listLeaderScopes(ReplicaDefinition node) {
         Role role = layout.getRole(node.getGroup());
         ProcessConfig process = getProcessOf(node.id());
-        String host = node.address().host();
+        String host = node.originalHost();
         return List.of(
                 List.of(host, role),
                 List.of(process.name(), role),
@@ -167,7 +175,7 @@ public record Topology(
         return nodes.stream()
                 .filter(other -> other.getGroup() > node.getGroup()
                         && layout.getRole(other.getGroup()) == layout.getRole(node.getGroup())
-                        && isOnSameHost(other, node))
+                        && other.originalHost().equals(node.originalHost()))
                 .count();
     }
 

@@ -114,11 +114,25 @@ final class TopologyReader {
             throw root.createError("node " + name + " is missing; each group needs the replicas a, b and c");
         }
         table.checkKeys(
-                "name", "host", "port", "http_port", "fix_port", "bind_host", "data_directory", "process", "loop");
+                "name",
+                "host",
+                "port",
+                "http_port",
+                "fix_port",
+                "bind_host",
+                "data_directory",
+                "process",
+                "loop",
+                "incarnation",
+                "original_host");
         if (table.hasKey("fix_port") && layout.getRole(ReplicaIds.getGroup(node)) != Role.GATEWAY) {
             throw table.createError("fix_port applies to gateways only, not to " + name);
         }
         Endpoint address = readEndpoint(table, "port");
+        int incarnation = table.hasKey("incarnation") ? table.getInt("incarnation") : 0;
+        if (incarnation < 0) {
+            throw table.createError("incarnation " + incarnation + " of " + name + " is negative");
+        }
         Path defaultDirectory =
                 readPath(root, "data_directory", ClusterFiles.DATA_DIRECTORY).resolve(name);
         return new ReplicaDefinition(
@@ -128,7 +142,9 @@ final class TopologyReader {
                 readEndpoint(table, "http_port"),
                 table.hasKey("fix_port") ? readEndpoint(table, "fix_port") : null,
                 table.getString("bind_host", address.host()),
-                readPath(table, "data_directory", defaultDirectory.toString()));
+                readPath(table, "data_directory", defaultDirectory.toString()),
+                incarnation,
+                table.getString("original_host", address.host()));
     }
 
     private List<ProcessConfig> readProcesses(List<ReplicaDefinition> nodes) {

@@ -28,13 +28,14 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class PeerHandshake {
     static final int UNKNOWN_NODE = -1;
 
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final PeerIdentity identity;
     private final FrameSink sink;
     private final boolean isInitiator;
     private int remoteNode;
+    private int remoteIncarnation;
     private byte[] localHello = {};
     private byte[] remoteHello = {};
 
@@ -58,6 +59,10 @@ final class PeerHandshake {
         return remoteNode;
     }
 
+    int getRemoteIncarnation() {
+        return remoteIncarnation;
+    }
+
     /** Handles the other end's next frame, and returns whether that end is now authenticated. */
     boolean onFrame(DirectBuffer buffer, int offset, int length) throws ProtocolException {
         byte[] frame = new byte[length];
@@ -69,15 +74,26 @@ final class PeerHandshake {
         if (!MessageDigest.isEqual(frame, encodeProof(!isInitiator, remoteHello, localHello))) {
             throw new ProtocolException("it has a different peer_secret");
         }
+        identity.incarnations().raiseIncarnation(remoteNode, remoteIncarnation);
+        checkIsNotReplaced();
         if (isInitiator) {
             sendFrame(encodeProof(true, localHello, remoteHello));
         }
         return true;
     }
 
+    /** Throws once this process knows a later incarnation of the other node. */
+    void checkIsNotReplaced() throws ProtocolException {
+        int incarnation = identity.incarnations().getIncarnation(remoteNode);
+        if (remoteIncarnation < incarnation) {
+            throw new ProtocolException("incarnation " + incarnation + " has replaced its incarnation "
+                    + remoteIncarnation + "; stop that process");
+        }
+    }
+
     private void onHello(byte[] frame) throws ProtocolException {
         DirectBuffer buffer = new UnsafeBuffer(frame);
-        if (frame.length < Messages.HEADER_LENGTH + PeerHelloDecoder.BLOCK_LENGTH
+        if (frame.length < Messages.HEADER_LENGTH + PeerHelloDecoder.sourceIncarnationEncodingOffset()
                 || Messages.getTemplateId(buffer, 0) != PeerHelloDecoder.TEMPLATE_ID) {
             throw new ProtocolException("its first frame is not a PeerHello");
         }
@@ -99,6 +115,9 @@ final class PeerHandshake {
             throw new ProtocolException("its protocol version is " + hello.protocolVersion() + ", not " + VERSION
                     + "; all nodes must run one release");
         }
+        if (remoteHello.length < Messages.HEADER_LENGTH + PeerHelloDecoder.BLOCK_LENGTH) {
+            throw new ProtocolException("its PeerHello has only " + remoteHello.length + " bytes");
+        }
         if (hello.clusterId() != identity.clusterId()) {
             throw new ProtocolException(
                     "its cluster_id is %016x, not %016x".formatted(hello.clusterId(), identity.clusterId()));
@@ -106,11 +125,23 @@ final class PeerHandshake {
         if (hello.openingDigest() != identity.openingDigest()) {
             throw new ProtocolException("it has a different exchange file, group count or cluster-wide setting");
         }
-        boolean isOtherNode = remoteNode >= 0 && remoteNode < identity.nodeCount() && remoteNode != identity.node();
-        if (!isOtherNode || hello.sourceNode() != remoteNode || hello.targetNode() != identity.node()) {
+        if (!isOtherNode() || hello.sourceNode() != remoteNode || hello.targetNode() != identity.node()) {
             throw new ProtocolException("it is node " + hello.sourceNode() + " and expects node " + hello.targetNode()
                     + ", so the topology files differ in their addresses");
         }
+        int incarnation = identity.incarnations().getIncarnation(identity.node());
+        if (hello.targetIncarnation() > incarnation) {
+            throw new ProtocolException("incarnation " + hello.targetIncarnation()
+                    + " has replaced this process, whose incarnation is " + incarnation + "; stop it");
+        }
+        remoteIncarnation = hello.sourceIncarnation();
+        checkIsNotReplaced();
+    }
+
+    private boolean isOtherNode() {
+        return remoteNode >= 0
+                && remoteNode < identity.incarnations().getReplicaCount()
+                && remoteNode != identity.node();
     }
 
     private void sendHello() {
@@ -122,7 +153,10 @@ final class PeerHandshake {
                         .clusterId(identity.clusterId())
                         .openingDigest(identity.openingDigest())
                         .nonceHigh(RANDOM.nextLong())
-                        .nonceLow(RANDOM.nextLong()));
+                        .nonceLow(RANDOM.nextLong())
+                        .sourceIncarnation(identity.incarnations().getIncarnation(identity.node()))
+                        .targetIncarnation(
+                                isOtherNode() ? identity.incarnations().getIncarnation(remoteNode) : 0));
         sendFrame(localHello);
     }
 

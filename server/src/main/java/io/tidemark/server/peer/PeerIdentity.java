@@ -1,5 +1,6 @@
 package io.tidemark.server.peer;
 
+import io.tidemark.server.config.address.Incarnations;
 import javax.crypto.SecretKey;
 
 /**
@@ -7,4 +8,4 @@ import javax.crypto.SecretKey;
  *
  * @param openingDigest covers everything besides the log that determines a state machine's behaviour
  */
-public record PeerIdentity(int node, int nodeCount, long clusterId, long openingDigest, SecretKey secret) {}
+public record PeerIdentity(int node, Incarnations incarnations, long clusterId, long openingDigest, SecretKey secret) {}

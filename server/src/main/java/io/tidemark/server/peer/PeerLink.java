@@ -73,6 +73,10 @@ final class PeerLink implements SocketHandler, FrameHandler {
         return isAuthenticated;
     }
 
+    int getRemoteIncarnation() {
+        return handshake.getRemoteIncarnation();
+    }
+
     String describeRemoteAddress() {
         return connection.describeRemoteAddress();
     }
@@ -98,6 +102,14 @@ final class PeerLink implements SocketHandler, FrameHandler {
     }
 
     void onTick() {
+        try {
+            if (isAuthenticated) {
+                handshake.checkIsNotReplaced();
+            }
+        } catch (ProtocolException e) {
+            owner.onFailure(this, e);
+            return;
+        }
         int handshakeTimeoutTicks = connection.isConnected() ? HANDSHAKE_TIMEOUT_TICKS : CONNECT_TIMEOUT_TICKS;
         int timeoutTicks = isAuthenticated ? RESPONSE_TIMEOUT_TICKS : handshakeTimeoutTicks;
         if ((isAwaitingResponse || !isAuthenticated) && ++awaitedTickCount > timeoutTicks) {

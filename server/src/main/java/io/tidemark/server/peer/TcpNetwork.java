@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.agrona.DirectBuffer;
@@ -35,6 +36,7 @@ public final class TcpNetwork implements Network, Poller {
     private static final long MAX_RECONNECT_DELAY_NS = MILLISECONDS.toNanos(800);
 
     private final PeerIdentity identity;
+    private final Supplier<List<Endpoint>> addresses;
     private final @Nullable SSLContext tlsContext;
     private final EventLoop loop;
     private final ThrottledLog log;
@@ -51,21 +53,22 @@ public final class TcpNetwork implements Network, Poller {
     private long sentByteCount;
     private long receivedByteCount;
 
-    /** {@code addresses} is indexed by node id. */
+    /** {@code addresses} supplies the current ones, by node id. */
     public TcpNetwork(
             PeerIdentity identity,
-            List<Endpoint> addresses,
+            Supplier<List<Endpoint>> addresses,
             IntPredicate isPartner,
             @Nullable SSLContext tlsContext,
             EventLoop loop) {
         this.identity = identity;
+        this.addresses = addresses;
         this.tlsContext = tlsContext;
         this.loop = loop;
         failureReporter = (link, cause) -> loop.execute(() -> linkOwner.onFailure(link, cause));
         log = new ThrottledLog(TcpNetwork.class, loop);
-        peers = new Peer[addresses.size()];
+        peers = new Peer[addresses.get().size()];
         for (int node = 0; node < peers.length; node++) {
-            peers[node] = new Peer(node, addresses.get(node), isPartner.test(node));
+            peers[node] = new Peer(node, isPartner.test(node));
         }
     }
 
@@ -156,7 +159,7 @@ public final class TcpNetwork implements Network, Poller {
     /** Another node: the current link to it, and the schedule for opening one. */
     private final class Peer {
         final int node;
-        final Endpoint address;
+
         final boolean isPartner;
 
         @Nullable
@@ -167,9 +170,9 @@ public final class TcpNetwork implements Network, Poller {
         long earliestConnectNs;
         long reconnectDelayNs = MIN_RECONNECT_DELAY_NS;
 
-        Peer(int node, Endpoint address, boolean isPartner) {
+        Peer(int node, boolean isPartner) {
             this.node = node;
-            this.address = address;
+
             this.isPartner = isPartner;
             isConnectionRequested = isPartner;
         }
@@ -196,11 +199,12 @@ public final class TcpNetwork implements Network, Poller {
                 reconnectDelayNs = Math.min(2 * reconnectDelayNs, MAX_RECONNECT_DELAY_NS);
             }
             isResolving = true;
+            Endpoint address = addresses.get().get(node);
             var unused = address.lookUpAddress()
-                    .whenComplete((resolved, failure) -> loop.execute(() -> onResolved(resolved)));
+                    .whenComplete((resolved, failure) -> loop.execute(() -> onResolved(address, resolved)));
         }
 
-        void onResolved(@Nullable InetSocketAddress socketAddress) {
+        void onResolved(Endpoint address, @Nullable InetSocketAddress socketAddress) {
             isResolving = false;
             if (link != null) {
                 return;
@@ -226,7 +230,10 @@ public final class TcpNetwork implements Network, Poller {
         void adoptLink(PeerLink newLink) {
             PeerLink oldLink = link;
             if (oldLink != null && oldLink != newLink) {
-                if (oldLink.isAuthenticated() && oldLink.isOutbound() && identity.node() < node) {
+                if (oldLink.isAuthenticated()
+                        && oldLink.isOutbound()
+                        && identity.node() < node
+                        && oldLink.getRemoteIncarnation() == newLink.getRemoteIncarnation()) {
                     newLink.close();
                     oldLink.sendKeepalive();
                     return;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.net.FrameSink;
+import io.tidemark.server.config.address.Incarnations;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +22,11 @@ class PeerHandshakeTest {
 
     static PeerIdentity createIdentity(int node, long clusterId, long openingDigest, String secret) {
         return new PeerIdentity(
-                node, 6, clusterId, openingDigest, new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256"));
+                node,
+                new Incarnations(new int[6]),
+                clusterId,
+                openingDigest,
+                new SecretKeySpec(secret.getBytes(UTF_8), "HmacSHA256"));
     }
 
     @Test
@@ -50,6 +55,29 @@ class PeerHandshakeTest {
         assertThatThrownBy(() -> runHandshake(new End(INITIATOR, 1), acceptor))
                 .isInstanceOf(ProtocolException.class)
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void replacedProcessIsRefusedOnceItsSuccessorHasConnected() throws ProtocolException {
+        PeerIdentity peer = createIdentity(1, 1, 1, "secret");
+        PeerIdentity successor = createIdentity(0, 1, 1, "secret");
+        PeerIdentity stranger = createIdentity(0, 1, 1, "other");
+        successor.incarnations().raiseIncarnation(0, 1);
+        stranger.incarnations().raiseIncarnation(0, 2);
+        End openEnd = new End(peer, PeerHandshake.UNKNOWN_NODE);
+        assertThat(runHandshake(new End(INITIATOR, 1), openEnd)).isTrue();
+        assertThatThrownBy(() -> runHandshake(new End(peer, 0), new End(stranger, PeerHandshake.UNKNOWN_NODE)))
+                .hasMessageContaining("peer_secret");
+        openEnd.handshake.checkIsNotReplaced();
+
+        assertThat(runHandshake(new End(successor, 1), new End(peer, PeerHandshake.UNKNOWN_NODE)))
+                .isTrue();
+
+        assertThatThrownBy(openEnd.handshake::checkIsNotReplaced).hasMessageContaining("replaced its incarnation 0");
+        assertThatThrownBy(() -> runHandshake(new End(INITIATOR, 1), new End(peer, PeerHandshake.UNKNOWN_NODE)))
+                .hasMessageContaining("replaced its incarnation 0");
+        assertThatThrownBy(() -> runHandshake(new End(peer, 0), new End(INITIATOR, PeerHandshake.UNKNOWN_NODE)))
+                .hasMessageContaining("replaced this process");
     }
 
     private static boolean runHandshake(End initiator, End acceptor) throws ProtocolException {

@@ -120,7 +120,7 @@ class TcpNetworkTest {
             peer = 1 - node;
             network = new TcpNetwork(
                     PeerHandshakeTest.createIdentity(node, 1, 1, "secret"),
-                    addresses,
+                    () -> addresses,
                     other -> other == peer,
                     null,
                     loop);

@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
             ClusterStatusCommand.class,
             ClusterStopCommand.class,
             ClusterPlaceCommand.class,
+            ClusterMoveNodeCommand.class,
             ClusterInitCommand.class,
             ClusterBackupCommand.class,
             ClusterStandbyCommand.class,

@@ -17,13 +17,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The replicas' addresses that a process announces. A replica on a renamed host can lead before its peers have restarted,
+ * The replicas' addresses that a process announces and dials. A replica on a renamed host can lead before its peers have restarted,
  * and clients learn its address only from those peers. The topology file is edited before the replica moves, so an edited
- * address replaces the announced one only when it is reachable and the announced one is not.
+ * address replaces the announced one only when its incarnation has connected, or when it is reachable and the announced one is not.
  */
 public final class CurrentAddresses {
     private static final Logger LOG = LoggerFactory.getLogger(CurrentAddresses.class);
 
+    private final Incarnations incarnations;
+    private final int[] announcedIncarnations;
     private volatile List<Endpoint> announcedAddresses;
     private Topology topology;
     private @Nullable FileTime readVersion;
@@ -31,8 +33,16 @@ public final class CurrentAddresses {
 
     public CurrentAddresses(Topology topology) {
         this.topology = topology;
+        incarnations = new Incarnations(topology);
+        announcedIncarnations = topology.nodes().stream()
+                .mapToInt(ReplicaDefinition::incarnation)
+                .toArray();
         announcedAddresses =
                 topology.nodes().stream().map(ReplicaDefinition::address).toList();
+    }
+
+    public Incarnations getIncarnations() {
+        return incarnations;
     }
 
     /** Returns the addresses by replica id. Any thread may call. */
@@ -64,6 +74,12 @@ public final class CurrentAddresses {
     private CompletableFuture<Endpoint> selectAddress(
             ReplicaDefinition replica, Predicate<Endpoint> isReachable, Executor probeExecutor) {
         Endpoint announced = announcedAddresses.get(replica.id());
+        if (replica.incarnation() > announcedIncarnations[replica.id()]
+                && replica.incarnation() == incarnations.getIncarnation(replica.id())) {
+            announcedIncarnations[replica.id()] = replica.incarnation();
+            LOG.info("{} has the incarnation {} at {}", replica.name(), replica.incarnation(), replica.address());
+            return CompletableFuture.completedFuture(replica.address());
+        }
         // A probe does not identify the replica, so it proves nothing about an address that another replica has.
         if (announced.equals(replica.address()) || announcedAddresses.contains(replica.address())) {
             return CompletableFuture.completedFuture(announced);

@@ -82,6 +82,30 @@ final class ClientProgramV040 {
         }
     }
 
+    /** Account {@code B} of {@code BUYER} is on gateway 0, and account {@code C} stays there. */
+    void runProgramWithMove(TestCluster cluster) throws Exception {
+        Queue<OrderEvent> events = new ConcurrentLinkedQueue<>();
+        ClientConfig config = convertConfig(cluster.createMemberConfig("BUYER"));
+        try (var client = MemberClient.connect(config, events::add)) {
+            client.placeOrder(createOrder("B", 1, Side.BUY, 1)).get();
+            cluster.runCommand("desk", "move-account", "B", "--gateway", 1).assertSuccess();
+
+            assertThat(client.placeOrder(createOrder("C", 1, Side.BUY, 1)).get().type())
+                    .isEqualTo(EventType.ACCEPTED);
+            assertThat(events).extracting(OrderEvent::reason).contains(Reason.CANCEL_REQUESTED);
+            assertThat(client.placeOrder(createOrder("B", 2, Side.BUY, 1)))
+                    .failsWithin(TestCluster.TIMEOUT)
+                    .withThrowableThat()
+                    .withMessageMatching("(?is).*unknown.account.*");
+        }
+        try (var client = MemberClient.connect(config, event -> {})) {
+            OrderEvent response =
+                    client.placeOrder(createOrder("B", 2, Side.BUY, 1)).get();
+            assertThat(response.type()).isEqualTo(EventType.ACCEPTED);
+            assertThat(response.sequence()).isEqualTo(3);
+        }
+    }
+
     /** The entered trade cancels the close, and the bust restores the position. */
     private static void followCorrections(
             TestCluster cluster, MemberClient buyer, RiskDesk desk, Queue<OrderEvent> events) throws Exception {

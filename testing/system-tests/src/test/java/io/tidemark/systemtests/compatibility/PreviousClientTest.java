@@ -2,6 +2,8 @@ package io.tidemark.systemtests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.systemtests.TestCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +29,21 @@ class PreviousClientTest {
     void clientTradesAndRunsEveryQuery(@TempDir Path workDirectory) throws Throwable {
         try (var cluster = TestCluster.start(workDirectory, FixtureRecorder.EXCHANGE, "--nodes=3")) {
             new ClientProgramV040().runProgram(cluster);
+        }
+    }
+
+    @Test
+    void clientTradesAMovedAccountAfterItConnectsAgain(@TempDir Path workDirectory) throws Throwable {
+        var exchange = new Exchange(ReferenceData.builder()
+                .addProduct("X", "0.1", "0", 500, 500)
+                .addContract("X1", "X", 0, "1", "1", "100", "50", "150", "0", 1)
+                .addMember("BUYER", "10000")
+                .addAccount("B", "BUYER", 0, "")
+                .addAccount("C", "BUYER", 0, "")
+                .addAccount("D", "BUYER", 1, "")
+                .build());
+        try (var cluster = TestCluster.start(workDirectory, exchange, "--nodes=3", "--cores=1")) {
+            new ClientProgramV040().runProgramWithMove(cluster);
         }
     }
 
