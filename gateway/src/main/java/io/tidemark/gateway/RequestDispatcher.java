@@ -6,6 +6,7 @@ import io.tidemark.gateway.cancel.Cancellations;
 import io.tidemark.gateway.cancel.MassCancels;
 import io.tidemark.gateway.check.LoadShedder;
 import io.tidemark.gateway.check.ParkedRequests;
+import io.tidemark.gateway.check.RateLimits;
 import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.order.RetractedOrders;
 import io.tidemark.gateway.prefetch.Prefetcher;
@@ -36,6 +37,7 @@ final class RequestDispatcher {
     private final AccountStates accounts;
     private final OrderTable orders;
     private final LoadShedder shedder;
+    private final RateLimits rateLimits;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
     private final MassCancels massCancels;
@@ -70,6 +72,7 @@ final class RequestDispatcher {
         accounts = core.accounts;
         orders = core.orders;
         shedder = path.shedder;
+        rateLimits = path.rateLimits;
         parkedRequests = path.parkedRequests;
         retractedOrders = path.retractedOrders;
         cancellations = cancels.cancellations;
@@ -172,6 +175,7 @@ final class RequestDispatcher {
             reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
         } else if (account != null
                 && !shedder.tryShedRequest(request, account)
+                && !rateLimits.tryRejectRequest(request, account)
                 && !parkedRequests.decideOrPark(request, account)) {
             request = new Request();
         }

@@ -12,6 +12,8 @@ public interface GatewayLookup {
     interface OrderState {
         int getQuantity();
 
+        int getSelfMatchKey();
+
         int getFilledQuantity();
 
         /** Returns {@link Messages#NO_PRICE} for a market order. */

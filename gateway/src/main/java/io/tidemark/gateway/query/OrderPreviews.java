@@ -1,6 +1,7 @@
 package io.tidemark.gateway.query;
 
 import io.tidemark.gateway.check.AccountLimitCheck;
+import io.tidemark.gateway.check.ProtectionCheck;
 import io.tidemark.gateway.credit.SampledMargins;
 import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.request.Request;
@@ -31,6 +32,7 @@ public record OrderPreviews(
         Contracts contracts,
         Positions positions,
         SampledMargins margins,
+        ProtectionCheck protections,
         AccountLimitCheck limits,
         AccountUsageReader usage) {
     OrderPreview previewOrder(UsageQuery.PreviewOrder query, IntPredicate accountFilter) {
@@ -61,7 +63,10 @@ public record OrderPreviews(
             reason = Reason.MAX_ORDER_SIZE;
         } else if (account.isBlocked) {
             reason = account.getBlockReason();
-        } else if (request.isOpening && account.limits != null) {
+        } else {
+            reason = protections.checkNewOrder(request);
+        }
+        if (reason == Reason.NONE && request.isOpening && account.limits != null) {
             reason = limits.checkTerms(request, account.limits, product, new Requirement().startNewOrder(request));
         }
         long lotFreeze = computeLotFreeze(request);

@@ -48,6 +48,9 @@ final class AccountMoves {
     /** Covers a failover of each awaited group. */
     private static final long PREPARATION_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(5);
 
+    /** An account cannot trade until its whole batch has moved, and a gateway releases or activates a batch in one entry. */
+    private static final int MAX_BATCH_SIZE = 500;
+
     private final Shard shard;
     private final GrantedLeases leases;
     private final Regroupings probes;
@@ -80,7 +83,7 @@ final class AccountMoves {
         for (Move move : movesByNumber.values()) {
             boolean isSameMove = accounts.isEmpty()
                     ? move.source == source
-                    : accounts.stream().allMatch(move.accounts::get);
+                    : accounts.stream().allMatch(move::includesAccount);
             if (isSameMove && move.target == target) {
                 move.keys.add(key);
                 return;
@@ -92,18 +95,12 @@ final class AccountMoves {
             return;
         }
         accounts.stream().forEach(accountCheck);
-        var move = new Move(++moveCount, source, target);
-        move.accounts.or(accounts);
-        move.keys.add(key);
-        move.preparationDeadlineNs = shard.getNowNs() + PREPARATION_TIMEOUT_NS;
-        movesByNumber.put(move.number, move);
-        requestRelease(move, target);
-        sendProbe(move);
+        startBatch(source, target, accounts).keys.add(key);
     }
 
     void checkIsNotMoving(int account) {
         for (Move move : movesByNumber.values()) {
-            if (account >= 0 && move.accounts.get(account)) {
+            if (account >= 0 && move.includesAccount(account)) {
                 throw new InvalidInputException("account '"
                         + shard.getReferenceData().getAccountName(account) + "' is moving to gateway " + move.target);
             }
@@ -170,9 +167,17 @@ final class AccountMoves {
             return false;
         }
         movesByNumber.remove(move.number);
-        int count = move.accounts.cardinality();
-        String result = count + (count == 1 ? " account" : " accounts") + " from "
-                + (move.handovers.size() < count ? "the lost " : "") + shard.layout.getGroupName(move.source);
+        int count = move.movedCount + move.accounts.cardinality();
+        boolean isSourceLost = move.isSourceLost || move.handovers.size() < move.accounts.cardinality();
+        if (!move.remainingAccounts.isEmpty()) {
+            Move next = startBatch(move.source, move.target, move.remainingAccounts);
+            next.keys.addAll(move.keys);
+            next.movedCount = count;
+            next.isSourceLost = isSourceLost;
+            return true;
+        }
+        String result = count + (count == 1 ? " account" : " accounts") + " from " + (isSourceLost ? "the lost " : "")
+                + shard.layout.getGroupName(move.source);
         for (String commandKey : move.keys) {
             changeLog.addRemark(commandKey, result);
             changeLog.completeCommand(commandKey, remark);
@@ -184,7 +189,10 @@ final class AccountMoves {
     @Nullable
     String describeProgress(String key) {
         Move move = findMove(key);
-        return move == null ? null : "waiting for " + move.step.description;
+        return move == null
+                ? null
+                : (move.movedCount == 0 ? "" : move.movedCount + " accounts have moved; ") + "waiting for "
+                        + move.step.description;
     }
 
     boolean hasMoves() {
@@ -245,13 +253,28 @@ final class AccountMoves {
         return source;
     }
 
+    private Move startBatch(int source, int target, BitSet accounts) {
+        var move = new Move(++moveCount, source, target);
+        accounts.stream().limit(MAX_BATCH_SIZE).forEach(move.accounts::set);
+        move.remainingAccounts.or(accounts);
+        move.remainingAccounts.andNot(move.accounts);
+        move.preparationDeadlineNs = shard.getNowNs() + PREPARATION_TIMEOUT_NS;
+        movesByNumber.put(move.number, move);
+        requestRelease(move, target);
+        sendProbe(move);
+        return move;
+    }
+
     private void checkPreparation(Move move) {
         if (move.awaitedAccounts.isEmpty() && move.awaitedProbeCount == 0) {
             move.step = Move.Step.ORDERS;
             requestRelease(move, move.source);
         } else if (shard.getNowNs() >= move.preparationDeadlineNs) {
             movesByNumber.remove(move.number);
-            String detail = "timed out waiting for " + describeAwaitedGroups(move) + "; no account has moved";
+            String detail = "timed out waiting for " + describeAwaitedGroups(move)
+                    + (move.movedCount == 0
+                            ? "; no account has moved"
+                            : "; only " + move.movedCount + " accounts have moved");
             move.keys.forEach(key -> changeLog.finishCommand(key, Change.Status.REJECTED, detail));
         }
     }

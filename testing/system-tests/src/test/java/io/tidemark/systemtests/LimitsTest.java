@@ -11,6 +11,7 @@ import io.tidemark.client.desk.RiskDesk;
 import io.tidemark.protocol.admin.AccountLimit;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Reason;
+import io.tidemark.protocol.wire.SelfMatchAction;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.UserRole;
 import io.tidemark.reference.ReferenceData;
@@ -20,6 +21,8 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -30,6 +33,8 @@ import quickfix.field.Text;
 
 /** Account limits and order protections on real processes, through every interface. Each test has its own accounts. */
 class LimitsTest {
+    private static final int BULK_ACCOUNT_COUNT = AccountLimit.MAX_UPDATE_COUNT + 1;
+
     @TempDir
     static Path directory;
 
@@ -42,14 +47,17 @@ class LimitsTest {
     static void startCluster() throws Exception {
         ReferenceDataBuilder builder =
                 ReferenceData.builder().addMember("ACME", "100000").addMember("OTHER", "100000");
-        for (String product : List.of("X", "Y")) {
+        for (String product : List.of("X", "Y", "Z")) {
             builder.addProduct(product, "0.1", "0", 500, 500)
                     .addContract(product + "1", product, 0, "10", "1", "100", "50", "150", "0", 1);
         }
         builder.addAccount("A1", "ACME", 0, "")
                 .addAccount("A2", "ACME", 1, "")
                 .addAccount("A3", "ACME", 0, "")
-                .addAccount("O1", "OTHER", 0, "");
+                .addAccount("O1", "OTHER", 0, "")
+                .addAccount("O2", "OTHER", 0, "")
+                .addAccount("O3", "OTHER", 1, "");
+        IntStream.range(0, BULK_ACCOUNT_COUNT).forEach(index -> builder.addAccount("B" + index, "ACME", index % 2, ""));
         cluster = TestCluster.start(directory, new Exchange(builder.build()), "--shards=1", "--nodes=3");
         apiNode = cluster.awaitLeader("ledger-0");
         tokenFile = directory.resolve("rita.token");
@@ -87,8 +95,10 @@ class LimitsTest {
             assertThat(placeBid(client, "A2", "Y1", 4)).isEqualTo(Reason.ACCOUNT_POSITION_LIMIT);
             runAsRita("account-limit", "A2", "--product=Y", "--max-long=none").assertSuccess();
             assertThat(placeBid(client, "A2", "Y1", 4)).isEqualTo(Reason.NONE);
-            runAsRita("account-limit", "A2", "--close-only").assertSuccess();
+            runAsRita("account-limit", "--close-only", "A2").assertSuccess();
             assertThat(client.getQueries().listOrders("ACME", "A2")).isEmpty();
+            runAsRita("account-limit", "A2", "--close-only=false").assertSuccess();
+            assertThat(placeBid(client, "A2", "Y1", 1)).isEqualTo(Reason.NONE);
         }
         assertThat(runAsRita("account-limits").assertSuccess())
                 .containsPattern("A1 +exchange +500.00")
@@ -130,6 +140,25 @@ class LimitsTest {
     }
 
     @Test
+    void longFileAppliesInPartsUnlessAnyRowIsInvalid() throws Exception {
+        String rows = IntStream.range(0, BULK_ACCOUNT_COUNT)
+                .mapToObj(index -> "B" + index + ",1000\n")
+                .collect(Collectors.joining("", "account,credit\n", ""));
+        Path file = Files.writeString(directory.resolve("long.csv"), rows + "O1,1000\n");
+
+        assertThat(runAsRita("import-account-limits", file).errorOutput()).contains("has no account 'O1'");
+        assertThat(runAsRita("account-limits").assertSuccess()).doesNotContain("B0");
+
+        Files.writeString(file, rows);
+        assertThat(runAsRita("import-account-limits", file, "--key=long").assertSuccess())
+                .startsWith("Set the limits of 2001 accounts in 2 parts: completed");
+        assertThat(runAsRita("import-account-limits", file, "--key=long").assertSuccess())
+                .containsIgnoringCase("repetition");
+        assertThat(runAsRita("account-limits").assertSuccess().lines().filter(line -> line.startsWith("B")))
+                .hasSize(BULK_ACCOUNT_COUNT);
+    }
+
+    @Test
     void riskUserSetsALimitInTheConsole() throws Exception {
         try (var browser = new Browser(directory.resolve("profile"))) {
             browser.openPage("http://" + apiNode.httpAddress());
@@ -148,6 +177,45 @@ class LimitsTest {
             browser.saveScreenshot(Path.of("target", "console-limits.png"));
             assertThat(browser.takeErrors()).isEmpty();
         }
+    }
+
+    @Test
+    void protectionsBindFixAndJavaOrders() throws Exception {
+        runAsOperator("price-band", "Z", 5).assertSuccess();
+        runAsOperator("max-order-value", "Z", "3000").assertSuccess();
+        runAsOperator("rate-limit", "OTHER", 100_000).assertSuccess();
+        assertThat(runAsOperator("protections").assertSuccess())
+                .containsPattern("Z +5 +3000.00")
+                .containsPattern("OTHER +100000");
+        assertThat(runAsRita("protections").assertSuccess())
+                .containsPattern("Z +5")
+                .doesNotContain("OTHER");
+        assertThat(runAsRita("price-band", "Z", "none").errorOutput()).contains("requires the role operator");
+        try (FixClient trader = FixClient.logOn(cluster, 0, "OTHER", "QUOTER");
+                MemberClient client = MemberClient.connect(cluster.createMemberConfig("OTHER"), event -> {})) {
+            trader.sendMessage(MsgType.ORDER_SINGLE, "11=a|1=O2|55=Z1|54=2|40=2|38=1|44=94");
+            assertThat(trader.expectMessage("11=a|150=8|103=3").getString(Text.FIELD))
+                    .startsWith("price_band");
+            assertThat(placeBid(client, "O3", "Z1", 4)).isEqualTo(Reason.MAX_ORDER_VALUE);
+
+            trader.sendMessage(MsgType.ORDER_SINGLE, "11=b|1=O2|55=Z1|54=2|40=2|38=1|44=100|7928=42");
+            trader.expectMessage("11=b|150=0");
+            trader.sendMessage(MsgType.ORDER_SINGLE, "11=c|1=O2|55=Z1|54=1|40=2|38=1|44=100|7928=42|8000=N");
+            trader.expectMessage("11=c|150=0");
+            trader.expectMessage("11=c|150=4|58=self_match");
+            Order bid = Order.createLimit("O3", ++lastOrderId, "Z1", Side.BUY, 1, BigDecimal.valueOf(100));
+            client.placeOrder(bid.withSelfMatchPrevention(42, SelfMatchAction.CANCEL_RESTING))
+                    .get();
+            trader.expectMessage("11=b|150=4|58=self_match");
+
+            runAsOperator("max-order-value", "Z", "none").assertSuccess();
+            assertThat(placeBid(client, "O3", "Z1", 4)).isEqualTo(Reason.NONE);
+        }
+        ApiTestClient api = ApiTestClient.create(cluster, apiNode, UserRole.OPERATOR);
+        assertThat(api.readJson("/members/OTHER/protections")
+                        .at("/rows/1/requests_per_second")
+                        .asInt())
+                .isEqualTo(100_000);
     }
 
     private Reason placeBid(MemberClient client, String account, String contract, long quantity) throws Exception {
