@@ -324,6 +324,8 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case BeginRecoveryDecoder.TEMPLATE_ID ->
                 matcher.skipTradeIds(Messages.wrapDecoder(new BeginRecoveryDecoder(), buffer, offset)
                         .skippedNumberCount());
+            // Only a recovery logs a fence as a command.
+            case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
             default -> requests.onCommand(buffer, offset, length);
