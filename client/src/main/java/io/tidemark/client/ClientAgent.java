@@ -6,7 +6,7 @@ import io.tidemark.client.core.CoreListener;
 import io.tidemark.client.core.Directory;
 import io.tidemark.client.core.ResumePoint;
 import io.tidemark.client.core.SessionOptions;
-import io.tidemark.client.core.WarningMerger;
+import io.tidemark.client.decode.WarningMerger;
 import io.tidemark.client.flow.GrantedWindow;
 import io.tidemark.client.flow.WaitingRequest;
 import io.tidemark.protocol.Codes;
@@ -19,6 +19,8 @@ import io.tidemark.protocol.warning.WarningUpdate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.protocol.wire.Flag;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.UserNameDecoder;
 import java.io.IOException;
@@ -27,7 +29,9 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
@@ -39,6 +43,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link ClientCore} on its own thread, and turns its responses into futures. Any thread may submit. */
@@ -78,6 +83,11 @@ final class ClientAgent implements CoreListener, AdminCaller {
     private final GatewayMonitor monitor;
     private final ContractWatcher contractWatcher;
     private final WarningMerger warnings;
+    private final MoveFollower moves;
+
+    /** By gateway, a position that the resume point lacks, because an event before it waits for another gateway. */
+    private final Map<Integer, Long> heldPositions = new HashMap<>();
+
     private int subscribedGatewayCount;
     private Set<Integer> awaitedGateways = Set.of();
     private volatile boolean isClosed;
@@ -106,6 +116,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         contractWatcher = new ContractWatcher(directory, listener);
         warnings = new WarningMerger(listener::onWarning);
         progress = new EventProgress(options.resumePoint());
+        moves = new MoveFollower(core, directory, progress, listener, requestTimeout);
     }
 
     /**
@@ -129,6 +140,10 @@ final class ClientAgent implements CoreListener, AdminCaller {
         }
     }
 
+    AccountRouter getRouter() {
+        return moves.router;
+    }
+
     CompletableFuture<OrderEvent> submitNewOrder(
             Directory.Account account, Order order, PendingRequests.Sender sender) {
         int gateway = account.gateway();
@@ -136,14 +151,16 @@ final class ClientAgent implements CoreListener, AdminCaller {
         WaitingRequest.Route route = createRoute(account, order.contract());
         submit(new Submission(
                 request.response,
-                unused -> backlogsByGateway.get(gateway).addNewOrder(request, route, order),
+                unused -> {
+                    moves.onRequest(gateway);
+                    backlogsByGateway.get(gateway).addNewOrder(request, route, order);
+                },
                 newOrderQuota));
         return request.response;
     }
 
     CompletableFuture<OrderEvent> submitReplace(
-            Directory.Account account, long orderId, long quantity, BigDecimal price) {
-        long wirePrice = WireDecimals.encodePrice(price);
+            Directory.Account account, long orderId, long quantity, BigDecimal price, long wirePrice) {
         int gateway = account.gateway();
         var request = createOrderChange(
                 account, orderId, target -> target.sendReplace(gateway, account.index(), orderId, quantity, wirePrice));
@@ -272,9 +289,35 @@ final class ClientAgent implements CoreListener, AdminCaller {
     @Override
     public void onEvent(int gateway, long requestId, AccountEventDecoder message) {
         OrderEvent event = OrderEvent.decode(message, directory.getDirectory(), userNames);
-        liveOrders.applyEvent(event);
-        progress.deliverEvent(event, listener);
-        orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
+        moves.sequencer.addEvent(
+                gateway,
+                findAccount(message.account()),
+                event.sequence(),
+                isCurrent -> deliverEvent(event, requestId, isCurrent));
+    }
+
+    private void deliverEvent(OrderEvent event, long requestId, boolean isCurrent) {
+        if (isCurrent) {
+            liveOrders.applyEvent(event);
+            progress.deliverEvent(event, listener);
+            orderRequests.removeRequest(requestId).ifPresent(response -> response.complete(event));
+        } else {
+            orderRequests
+                    .removeRequest(requestId)
+                    .ifPresent(response -> response.completeExceptionally(new OutcomeUnknownException(
+                            "account " + event.account() + " has moved, and a snapshot replaces the response", null)));
+        }
+    }
+
+    @Override
+    public void onMoveNotice(int gateway, MoveNoticeDecoder notice) {
+        if (notice.isDeparture() != Flag.TRUE) {
+            moves.onArrival(gateway, notice);
+        }
+    }
+
+    private Directory.Account findAccount(int account) {
+        return Objects.requireNonNull(directory.getDirectory().findAccount(account));
     }
 
     @Override
@@ -284,6 +327,13 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onRequestResult(int group, long requestId, Reason reason) {
+        if (reason == Reason.ACCOUNT_MOVED) {
+            Stream.of(commands, orderRequests)
+                    .forEach(requests -> requests.removeRequest(requestId)
+                            .ifPresent(response ->
+                                    response.completeExceptionally(new AccountRouter.AccountMovedException())));
+            return;
+        }
         commands.removeRequest(requestId).ifPresent(response -> response.complete(reason));
         orderRequests
                 .removeRequest(requestId)
@@ -313,7 +363,8 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onResumeGap(int gateway, int accountCount) {
-        // A gateway with none of the member's accounts has had no event for it.
+        moves.sequencer.onGap(gateway);
+        // The arrival of an account that has left the gateway shows whether the gap has events of it.
         if (accountCount > 0) {
             liveOrders.clearOrders();
             listener.onGap(gateway);
@@ -322,7 +373,9 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onAccountSnapshot(int gateway, AccountSnapshotDecoder snapshot) {
-        listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
+        if (moves.sequencer.tryApplySnapshot(findAccount(snapshot.account()), snapshot.lastSequence())) {
+            listener.onSnapshot(AccountSnapshot.decode(snapshot, directory.getDirectory()));
+        }
     }
 
     @Override
@@ -352,8 +405,24 @@ final class ClientAgent implements CoreListener, AdminCaller {
 
     @Override
     public void onEventPosition(int gateway, long position) {
-        progress.advancePosition(gateway, position);
+        moves.sequencer.onPosition(gateway, position);
+        if (heldPositions.isEmpty() && !moves.sequencer.isHolding(gateway)) {
+            progress.advancePosition(gateway, position);
+        } else {
+            heldPositions.put(gateway, position);
+        }
         monitor.updateGateway(gateway);
+    }
+
+    /** While any position is held, the sequence numbers identify the delivered events. */
+    private void followMoves() {
+        moves.poll();
+        if (heldPositions.keySet().stream().anyMatch(moves.sequencer::isHolding)) {
+            progress.recordInterruptedBatch();
+        } else {
+            heldPositions.forEach(progress::advancePosition);
+            heldPositions.clear();
+        }
     }
 
     private <R> CompletableFuture<R> submitCall(int group, AdminRequest<R> request, PendingRequests.Expiry expiry) {
@@ -410,6 +479,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
                 boolean isIdle = sendSubmissions() && !isExpiring;
                 long timeoutMs = activeBacklogs.stream().anyMatch(GatewayBacklog::isPaced) ? 1 : POLL_TIMEOUT_MS;
                 core.poll(isIdle ? timeoutMs : 0);
+                followMoves();
                 updateGateways();
                 long nowNs = System.nanoTime();
                 if (isExpiring || nowNs - nextExpiryNs >= 0) {
@@ -459,6 +529,7 @@ final class ClientAgent implements CoreListener, AdminCaller {
         progress.recordInterruptedBatch();
         isClosed = true;
         Throwable cause = failure;
+        moves.router.close(new RequestNotSentException(describeClosure(), cause));
         failSubmissions();
         var unknown = new OutcomeUnknownException(describeClosure(), cause);
         List.of(orderRequests, commands, adminCalls).forEach(requests -> requests.failAll(unknown));

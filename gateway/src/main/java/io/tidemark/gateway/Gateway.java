@@ -13,6 +13,8 @@ import io.tidemark.gateway.credit.MissPredictor;
 import io.tidemark.gateway.credit.RequestForwarder;
 import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.lifecycle.OrderLifecycle;
+import io.tidemark.gateway.move.MoveNotices;
+import io.tidemark.gateway.move.MovingAccounts;
 import io.tidemark.gateway.order.Requirement;
 import io.tidemark.gateway.prefetch.Prefetcher;
 import io.tidemark.gateway.prefetch.StateLoader;
@@ -69,6 +71,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
     private final ClaimPoller claimPoller;
     private final ControlMessages controlMessages;
     private final RequestForwarder forwarder;
+    private final MovingAccounts moves;
     private final GatewayReader reader;
     private final GatewaySnapshot snapshot;
 
@@ -97,11 +100,24 @@ public final class Gateway implements StateMachine, CommandForwarder {
         dispatcher = new RequestDispatcher(core, path, cancels, prefetcher, listener);
         fixDispatcher =
                 new FixDispatcher(path.fixAcceptor, dispatcher, cancels.massCancels, cancels.cancelOnDisconnect);
-        sessionCommands = new SessionCommands(core, path, cancels, fixDispatcher);
+
         claimPoller = new ClaimPoller(core.holder, core.accounts, path.parkedRequests, closes.claims);
         var deskDispatcher = new DeskOrderDispatcher(
                 core.settings, core.accounts, core.contracts, core.engines, path.parkedRequests);
-        var operatorChanges = new OperatorChanges(core, closes, path, cancels);
+        moves = new MovingAccounts(
+                index,
+                layout,
+                core.settings,
+                core.accounts,
+                core.positions,
+                path.expiredPositions,
+                closes.changes,
+                cancels.massCancels,
+                path.fixAcceptor,
+                new MoveNotices(core.counters, listener),
+                core.writer);
+        sessionCommands = new SessionCommands(core, path, cancels, fixDispatcher, moves);
+        var operatorChanges = new OperatorChanges(core, closes, path, cancels, moves);
         controlMessages =
                 new ControlMessages(core, closes, path, cancels, claimPoller, deskDispatcher, operatorChanges);
         var missPredictor =
@@ -122,7 +138,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 usageReader,
                 new OrderPreviews(
                         core.accounts, core.contracts, core.positions, core.margins, path.limits, usageReader));
-        snapshot = new GatewaySnapshot(core, closes, path, cancels);
+        snapshot = new GatewaySnapshot(core, closes, path, cancels, moves);
     }
 
     public GatewayReader getView() {
@@ -215,6 +231,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
     /** Returns the id of the client's first request that is not applied yet. */
     public long getNextRequestId(long clientId) {
         return core.deduplicator.getNextRequestId(clientId);
+    }
+
+    /** Returns whether {@code account} is here, has been, or is about to be. */
+    public boolean knowsAccount(int account) {
+        return core.accounts.findAccount(account) != null;
     }
 
     public boolean hasFixSessions() {
@@ -331,6 +352,7 @@ public final class Gateway implements StateMachine, CommandForwarder {
         cancels.oversizedOrders.endEntry(core.clock.getNowNs());
         cancels.limitCancels.endEntry();
         core.relayedCancels.endEntry(core.clock.getNowNs());
+        moves.endEntry();
         cancels.scan.endEntry();
         cancels.confirmations.sendProbes();
         closes.reserves.resizeScheduledReserves();

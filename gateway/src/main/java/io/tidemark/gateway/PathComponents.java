@@ -18,6 +18,8 @@ import io.tidemark.gateway.lifecycle.GatewayListener;
 import io.tidemark.gateway.lifecycle.OrderLifecycle;
 import io.tidemark.gateway.lifecycle.PositionExpiries;
 import io.tidemark.gateway.order.RetractedOrders;
+import io.tidemark.gateway.state.AccountState;
+import io.tidemark.gateway.state.AccountStates;
 import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.gateway.warning.GatewayWarnings;
 import io.tidemark.protocol.user.UserStore;
@@ -40,9 +42,10 @@ final class PathComponents {
     final PositionExpiries expiredPositions;
 
     PathComponents(int index, CoreComponents core, CloseComponents closes, GatewayListener listener) {
-
         fixAcceptor = new FixAcceptor(
-                index, new FixLookup(core.settings, core.orders, core.warnings), listener::getFixConnection);
+                index,
+                new FixLookup(core.settings, core.accounts, core.orders, core.warnings),
+                listener::getFixConnection);
         core.warnings.setListener(fixAcceptor::onWarning);
         events = new EventWriter(
                 core.clock, core.contracts, core.counters, listener, fixAcceptor, core.warnings.deniedUses);
@@ -78,8 +81,15 @@ final class PathComponents {
                 core.settings, core.accounts, core.positions, core.orders, closes.reserves, events);
     }
 
-    private record FixLookup(ExchangeSettings settings, OrderTable orders, GatewayWarnings warnings)
+    private record FixLookup(
+            ExchangeSettings settings, AccountStates accounts, OrderTable orders, GatewayWarnings warnings)
             implements GatewayLookup {
+        @Override
+        public boolean takesOrders(int account) {
+            AccountState state = accounts.findAccount(account);
+            return state != null && !state.isReleased;
+        }
+
         @Override
         public WarningBoard getWarnings() {
             return warnings.board;

@@ -1,6 +1,6 @@
 package io.tidemark.gateway;
 
-import static io.tidemark.protocol.RequestFields.hasValidEnums;
+import static io.tidemark.protocol.request.RequestFields.hasValidEnums;
 
 import io.tidemark.gateway.cancel.Cancellations;
 import io.tidemark.gateway.cancel.MassCancels;
@@ -12,11 +12,12 @@ import io.tidemark.gateway.prefetch.Prefetcher;
 import io.tidemark.gateway.request.Request;
 import io.tidemark.gateway.state.AccountState;
 import io.tidemark.gateway.state.AccountStates;
+import io.tidemark.gateway.state.OrderTable;
 import io.tidemark.protocol.Messages;
-import io.tidemark.protocol.RequestDeduplicator;
 import io.tidemark.protocol.SessionProtocol;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.base.UserIds;
+import io.tidemark.protocol.request.RequestDeduplicator;
 import io.tidemark.protocol.user.AccountSet;
 import io.tidemark.protocol.wire.CancelOrderDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -33,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class RequestDispatcher {
     private final ExchangeSettings settings;
     private final AccountStates accounts;
+    private final OrderTable orders;
     private final LoadShedder shedder;
     private final ParkedRequests parkedRequests;
     private final Cancellations cancellations;
@@ -66,6 +68,7 @@ final class RequestDispatcher {
         deduplicator = core.deduplicator;
         settings = core.settings;
         accounts = core.accounts;
+        orders = core.orders;
         shedder = path.shedder;
         parkedRequests = path.parkedRequests;
         retractedOrders = path.retractedOrders;
@@ -106,7 +109,11 @@ final class RequestDispatcher {
             case CancelOrderDecoder.TEMPLATE_ID -> {
                 AccountState account = resolveAccount(
                         Messages.wrapDecoder(cancel, buffer, offset).account(), clientId, requestId);
-                if (account != null) {
+                if (account != null
+                        && account.isReleased
+                        && orders.findOrder(account.index, cancel.orderId()) == null) {
+                    reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
+                } else if (account != null) {
                     cancellations.cancelOrder(account, cancel.orderId(), requestId, UserIds.getNumber(userId));
                 }
             }
@@ -159,6 +166,10 @@ final class RequestDispatcher {
         if (account != null && !request.isReplace && retractedOrders.checkOrder(account, clientId, requestId)) {
             // The result of the mass cancel that replaces the order in the client's retransmissions.
             reportResult(clientId, requestId, Reason.UNKNOWN_CONTRACT);
+        } else if (account != null
+                && account.isReleased
+                && (!request.isReplace || orders.findOrder(accountIndex, request.orderId) == null)) {
+            reportResult(clientId, requestId, Reason.ACCOUNT_MOVED);
         } else if (account != null
                 && !shedder.tryShedRequest(request, account)
                 && !parkedRequests.decideOrPark(request, account)) {

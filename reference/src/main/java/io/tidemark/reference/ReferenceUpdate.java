@@ -3,6 +3,7 @@ package io.tidemark.reference;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.reference.model.Bounds;
 import io.tidemark.reference.model.Contract;
+import io.tidemark.reference.model.Handover;
 import io.tidemark.reference.model.LimitScope;
 import io.tidemark.reference.model.Member;
 import io.tidemark.reference.model.Product;
@@ -123,7 +124,7 @@ public sealed interface ReferenceUpdate {
     }
 
     /** Changes the group, once the account has no order and every shard has all of its fills. */
-    record MoveAccount(int account) implements RegroupingUpdate {
+    record ChangeGroup(int account) implements RegroupingUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {
             builder.groupChanges.moveAccount(account);
@@ -135,6 +136,14 @@ public sealed interface ReferenceUpdate {
         @Override
         public void applyTo(ReferenceDataBuilder builder) {
             builder.groupChanges.endChange(account);
+        }
+    }
+
+    /** Moves an account to {@code gateway}, once none of its orders can trade and every shard has all of its fills. */
+    record SetAccountGateway(int account, int gateway, Handover handover) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.gatewayChanges.moveAccount(account, gateway, handover);
         }
     }
 

@@ -6,6 +6,7 @@ import io.tidemark.client.core.ResumePoint;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.user.UserNames;
 import io.tidemark.protocol.wire.AccountEventDecoder;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.UserNameDecoder;
 import io.tidemark.trail.file.Checkpoint;
@@ -99,6 +100,11 @@ final class EventCollector implements CoreListener {
                 userNames.findName(account.member().index(), account.member().name(), event.userNumber());
         buffer.addEvent(gateway, event, account, Objects.requireNonNullElse(user, ""));
         eventCount++;
+    }
+
+    @Override
+    public void onMoveNotice(int gateway, MoveNoticeDecoder notice) {
+        cursors.get(gateway).skipNotice();
     }
 
     @Override

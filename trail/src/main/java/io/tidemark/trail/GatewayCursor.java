@@ -38,8 +38,7 @@ final class GatewayCursor {
     boolean acceptEvent(long timeUs) {
         if (expectsRecordedEvent) {
             if (timeUs != lastEventTimeUs) {
-                throw new InvalidInputException("event " + (position - 1) + " of gateway " + gateway
-                        + " differs from the recorded one. " + Recorder.RESTORE_ADVICE);
+                throw createMismatch();
             }
             expectsRecordedEvent = false;
             return false;
@@ -48,6 +47,20 @@ final class GatewayCursor {
         lastEventTimeUs = timeUs;
         completeUntilUs = timeUs;
         return true;
+    }
+
+    /** The notice of a move takes a position. It has no time by which a later session could recognize it. */
+    void skipNotice() {
+        if (expectsRecordedEvent) {
+            throw createMismatch();
+        }
+        position++;
+        lastEventTimeUs = 0;
+    }
+
+    private InvalidInputException createMismatch() {
+        return new InvalidInputException("event " + (position - 1) + " of gateway " + gateway
+                + " differs from the recorded one. " + Recorder.RESTORE_ADVICE);
     }
 
     void onCaughtUp(long nowUs) {

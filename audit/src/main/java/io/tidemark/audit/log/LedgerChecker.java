@@ -126,6 +126,8 @@ final class LedgerChecker extends GroupChecker {
                     || !opening.getContracts().equals(current.getContracts())
                     || !opening.getSpreads().equals(current.getSpreads())
                     || current.hasGroupChanges()
+                    || IntStream.range(0, current.getAccountCount())
+                            .anyMatch(account -> current.getMoveCount(account) > 0)
                     || !opening.getLimitOverrides().equals(current.getLimitOverrides());
         }
     }
@@ -146,6 +148,7 @@ final class LedgerChecker extends GroupChecker {
 
     @Override
     void observeReceived(int sourceGroup, DirectBuffer buffer, int offset) {
+        credits.followMoves(positions.store);
         switch (Messages.getTemplateId(buffer, offset)) {
             case FillReportDecoder.TEMPLATE_ID ->
                 observeFill(sourceGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
@@ -201,6 +204,7 @@ final class LedgerChecker extends GroupChecker {
         settlementData = ledger.getReferenceData();
         super.endEntry();
         compareRules();
+        credits.followMoves(positions.store);
         credits.endEntry();
         warnings.endEntry();
         archive.observeSealedSegments();

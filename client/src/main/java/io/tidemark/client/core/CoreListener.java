@@ -1,9 +1,11 @@
 package io.tidemark.client.core;
 
+import io.tidemark.client.decode.WarningMerger;
 import io.tidemark.protocol.warning.WarningUpdate;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.UserNameDecoder;
 
@@ -15,8 +17,14 @@ public interface CoreListener {
     /** The {@code requestId} of an event that answers none of this client's requests. */
     long NO_REQUEST = 0;
 
-    /** Each account's events arrive once and in sequence, across failovers. */
+    /** Each account's events arrive once and in sequence from each gateway, across failovers. */
     void onEvent(int gateway, long requestId, AccountEventDecoder event);
+
+    /**
+     * An account has come to {@code gateway}, or left it. The core passes on each gateway's events as they arrive, so the caller orders those of
+     * an account that moves, and routes its requests. docs/protocol.md has the rules.
+     */
+    default void onMoveNotice(int gateway, MoveNoticeDecoder notice) {}
 
     /** Precedes the first event of that user. {@link io.tidemark.protocol.user.UserNames} stores it. */
     default void onUserName(UserNameDecoder message) {}

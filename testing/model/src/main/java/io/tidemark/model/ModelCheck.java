@@ -4,6 +4,7 @@ import io.tidemark.model.accept.AcceptModel;
 import io.tidemark.model.check.Check;
 import io.tidemark.model.checkpoint.CheckpointModel;
 import io.tidemark.model.escrow.EscrowConfiguration;
+import io.tidemark.model.move.MoveModel;
 import io.tidemark.model.protocol.ProtocolConfiguration;
 import io.tidemark.model.recovery.RecoveryModel;
 import io.tidemark.model.search.Outcome;
@@ -57,7 +58,8 @@ public final class ModelCheck implements Callable<Integer> {
                         EscrowConfiguration.createChecks(),
                         RecoveryModel.createChecks(),
                         AcceptModel.createChecks(),
-                        CheckpointModel.createChecks())
+                        CheckpointModel.createChecks(),
+                        MoveModel.createChecks())
                 .flatMap(List::stream)
                 .toList();
     }

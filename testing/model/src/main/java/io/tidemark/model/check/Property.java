@@ -32,6 +32,15 @@ public enum Property {
     EVENTS_IN_ORDER,
     /** A committed event does not wait for an engine that had no part in it. */
     EVENT_NEEDS_ONLY_ITS_ENGINE,
+    /** The gateway of an account has exactly the account's fills, whichever gateways took their orders. */
+    POSITION_MOVES_WHOLE,
+
+    /** In a quiescent state, the shard grants hedge credit for the account's true position. */
+    CONFIRMED_POSITION_IS_CURRENT,
+
+    /** No two orders of an account with the same id trade. */
+    ORDER_ID_TRADES_ONCE,
+
     /** A cluster that restarts from a checkpoint delivers exactly the credit that was sent. */
     CHECKPOINT_CONSERVES_CREDIT,
     /** A checkpoint has everything that was committed when the copy of the logs started. */

@@ -12,6 +12,7 @@ import io.tidemark.frozen.v040.protocol.RequestDeduplicator;
 import io.tidemark.protocol.base.Snapshots;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.BitSet;
 
 /** Converts the state of a gateway of release 0.4.0. It is in the frozen package, so that it can use that package's classes. */
 public final class GatewayImporter {
@@ -32,6 +33,7 @@ public final class GatewayImporter {
         PricesSection.writeProbes(getField(gateway, "markProbes", MarkProbes.class), output);
         ReserveSections.writeCreditCheck(gateway, output);
         PricesSection.writeContracts(getField(gateway, "contracts", Contracts.class), output);
+        Snapshots.writeBits(output, /* releasedAccounts */ new BitSet());
         getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
         ReserveSections.writeOrders(gateway, output);
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
@@ -58,5 +60,9 @@ public final class GatewayImporter {
         output.writeInt(/* restartableAccountCount */ 0);
         // GatewayWarnings: no review, no report, no denial, no warning and no pass.
         output.write(new byte[4 * Long.BYTES + 5 * Integer.BYTES + 1]);
+        output.writeInt(/* releaseRequests */ 0);
+        output.writeInt(/* unclearedAccounts */ 0);
+        output.writeInt(/* skippedCounts */ 0);
+        output.writeInt(/* arrivingLots */ 0);
     }
 }
