@@ -40,6 +40,7 @@ import io.tidemark.protocol.wire.RequestBatchDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
 import io.tidemark.reference.limits.AccountLimitStore;
+import io.tidemark.reference.limits.OrderProtections;
 import io.tidemark.replication.CommandForwarder;
 import io.tidemark.replication.channel.Outbox;
 import io.tidemark.replication.entry.InputCursor;
@@ -137,7 +138,13 @@ public final class Gateway implements StateMachine, CommandForwarder {
                 core.counters,
                 usageReader,
                 new OrderPreviews(
-                        core.accounts, core.contracts, core.positions, core.margins, path.limits, usageReader));
+                        core.accounts,
+                        core.contracts,
+                        core.positions,
+                        core.margins,
+                        path.protections,
+                        path.limits,
+                        usageReader));
         snapshot = new GatewaySnapshot(core, closes, path, cancels, moves);
     }
 
@@ -202,6 +209,11 @@ public final class Gateway implements StateMachine, CommandForwarder {
     /** Returns the limits of this gateway's accounts, for reads only. */
     public AccountLimitStore getAccountLimits() {
         return core.settings.getAccountLimits();
+    }
+
+    /** Returns the protections, for reads only. */
+    public OrderProtections getProtections() {
+        return core.settings.getProtections();
     }
 
     public int getEpoch() {

@@ -59,6 +59,7 @@ final class GatewaySnapshot {
         path.shedder.writeSnapshot(output);
         core.relayedCancels.writeSnapshot(output);
         cancels.oversizedOrders.writeSnapshot(output);
+        path.rateLimits.writeSnapshot(output);
         cancels.limitCancels.writeSnapshot(output);
         core.accounts.writePreviousDayOrderIds(output);
         core.warnings.writeSnapshot(output);
@@ -98,6 +99,7 @@ final class GatewaySnapshot {
         path.shedder.readSnapshot(input);
         core.relayedCancels.readSnapshot(input);
         cancels.oversizedOrders.readSnapshot(input);
+        path.rateLimits.readSnapshot(input);
         cancels.limitCancels.readSnapshot(input);
         core.accounts.readPreviousDayOrderIds(input);
         core.warnings.readSnapshot(input);

@@ -60,6 +60,9 @@ public final class LoadCommand implements Callable<Integer> {
     @Nullable
     Path reportFile;
 
+    @Option(names = "--limits", description = ProtectedExchange.DESCRIPTION)
+    boolean setsLimits;
+
     @Override
     public Integer call() throws IOException, InterruptedException, ExecutionException {
         Workload workload = exchangeDirectory == null
@@ -73,6 +76,10 @@ public final class LoadCommand implements Callable<Integer> {
                 / 2e6
                 / options.schedule.createOptions().speed());
         try (LoadRun run = nodeFault.startCluster(workload, options)) {
+            if (setsLimits) {
+                run.executeCommands(
+                        ProtectedExchange.listCommands(workload.exchange().referenceData()));
+            }
             var fault = new FutureTask<>(nodeFault.prepareFault(run, middleSecond));
             List<Process> sideProcesses = new CopyOnWriteArrayList<>();
             LoadResult result = run.playTape(

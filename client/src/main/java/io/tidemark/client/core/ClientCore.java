@@ -17,6 +17,7 @@ import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.MassCancelEncoder;
 import io.tidemark.protocol.wire.NewOrderEncoder;
 import io.tidemark.protocol.wire.ReplaceOrderEncoder;
+import io.tidemark.protocol.wire.SelfMatchAction;
 import io.tidemark.protocol.wire.SetMarkEncoder;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.protocol.wire.TimeInForce;
@@ -179,6 +180,33 @@ public final class ClientCore implements Closeable {
             long quantity,
             long price,
             TimeInForce timeInForce) {
+        return sendOrder(
+                gateway,
+                account,
+                orderId,
+                contract,
+                side,
+                effect,
+                quantity,
+                price,
+                timeInForce,
+                0,
+                SelfMatchAction.CANCEL_RESTING);
+    }
+
+    /** {@code selfMatchId} is 0 for none. */
+    public long sendOrder(
+            int gateway,
+            int account,
+            long orderId,
+            int contract,
+            Side side,
+            Effect effect,
+            long quantity,
+            long price,
+            TimeInForce timeInForce,
+            int selfMatchId,
+            SelfMatchAction selfMatchAction) {
         RequestQueue queue = getRequests(gateway);
         long requestId = queue.reserveId();
         if (requestId != QUEUE_FULL) {
@@ -188,6 +216,7 @@ public final class ClientCore implements Closeable {
                     .price(price)
                     .account(account);
             newOrder.contract(contract).side(side).effect(effect).timeInForce(timeInForce);
+            newOrder.selfMatchId(selfMatchId).selfMatchAction(selfMatchAction);
         }
         return requestId;
     }
@@ -276,8 +305,11 @@ public final class ClientCore implements Closeable {
 
     public long sendAdminCall(int group, AdminRequest<?> request) {
         byte[] message = AdminCodec.encodeCall(++lastCallId, request);
-        // A node closes a member's connection on a longer frame. Only an operator's commands can be longer.
-        if (!(request instanceof LedgerRequest.Submit || request instanceof LedgerRequest.PreviewSettlement)
+        // A node closes a member's connection on a longer frame. Only a request that holds a command can be longer.
+        if (!(request instanceof LedgerRequest.Submit
+                        || request instanceof LedgerRequest.PreviewSettlement
+                        || request instanceof LedgerRequest.CheckAccountLimits
+                        || request instanceof LedgerRequest.IsSuperseded)
                 && message.length > SessionProtocol.MAX_REQUEST_FRAME_LENGTH) {
             throw new InvalidInputException("the request has " + message.length + " bytes, and the maximum is "
                     + SessionProtocol.MAX_REQUEST_FRAME_LENGTH);

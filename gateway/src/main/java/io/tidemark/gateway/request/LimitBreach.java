@@ -2,7 +2,7 @@ package io.tidemark.gateway.request;
 
 import io.tidemark.protocol.wire.Reason;
 
-/** The figures of the limit that has denied a request, in cents, lots or requests. Valid until the request is evaluated again. */
+/** The figures of the limit that has denied a request, in cents or lots. Valid until the request is evaluated again. */
 public final class LimitBreach {
     public long limit;
     public long used;
