@@ -30,6 +30,8 @@ public final class LoanBook {
 
     private final int[] firstLiveEpochs;
 
+    /** The fences of the snapshot whose epochs still count. */
+    private final List<RestoredFence> restoredFences = new ArrayList<>();
     /** After a snapshot, the source of a resource's loans when it is first seen. */
     private @Nullable Ledger restoredLedger;
 
@@ -55,6 +57,8 @@ public final class LoanBook {
                     .toList();
         }
     }
+
+    private record RestoredFence(int gateway, int firstUnfencedEpoch) {}
 
     private record Recall(int allocationNumber, long time) {}
 
@@ -90,12 +94,15 @@ public final class LoanBook {
         barrierCounts = new int[layout.gatewayCount()][layout.engineCount()];
     }
 
-    /** Epochs that are fenced in the snapshot count as reclaimed, because some of their barriers may precede it. */
+    /** An epoch that is fenced in the snapshot counts until the shard reclaims it, because some of its barriers may precede the snapshot. */
     public void restoreFrom(Ledger ledger) {
         restoredLedger = ledger;
         loansByResource.clear();
         for (int gateway = 0; gateway < layout.gatewayCount(); gateway++) {
-            firstLiveEpochs[gateway] = ledger.getFirstUnfencedEpoch(gateway);
+            firstLiveEpochs[gateway] = ledger.getFirstUnreclaimedEpoch(gateway);
+            if (ledger.getFirstUnfencedEpoch(gateway) > firstLiveEpochs[gateway]) {
+                restoredFences.add(new RestoredFence(gateway, ledger.getFirstUnfencedEpoch(gateway)));
+            }
         }
         ledger.getPools().forEach(pool -> getLoans(pool.getResource()));
     }
@@ -109,6 +116,7 @@ public final class LoanBook {
     }
 
     public Loans getLoans(long resource) {
+        followRestoredFences();
         return loansByResource.computeIfAbsent(resource, (long key) -> createLoans(key));
     }
 
@@ -142,7 +150,22 @@ public final class LoanBook {
 
     public void addBarrier(int engine, int gateway, int epoch) {
         barrierCounts[gateway][engine] = Math.max(barrierCounts[gateway][engine], epoch + 1);
-        int completeCount = Arrays.stream(barrierCounts[gateway]).min().orElseThrow();
+        dropEpochsBefore(gateway, Arrays.stream(barrierCounts[gateway]).min().orElseThrow());
+    }
+
+    private void followRestoredFences() {
+        Ledger ledger = restoredLedger;
+        if (ledger != null && !restoredFences.isEmpty()) {
+            for (RestoredFence fence : restoredFences) {
+                dropEpochsBefore(
+                        fence.gateway,
+                        Math.min(fence.firstUnfencedEpoch, ledger.getFirstUnreclaimedEpoch(fence.gateway)));
+            }
+            restoredFences.removeIf(fence -> firstLiveEpochs[fence.gateway] >= fence.firstUnfencedEpoch);
+        }
+    }
+
+    private void dropEpochsBefore(int gateway, int completeCount) {
         if (completeCount > firstLiveEpochs[gateway]) {
             firstLiveEpochs[gateway] = completeCount;
             for (Loans loans : loansByResource.values()) {

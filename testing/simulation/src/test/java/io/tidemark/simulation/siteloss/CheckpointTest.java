@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.TimeInForce;
 import io.tidemark.recovery.checkpoint.Checkpoint;
 import io.tidemark.recovery.checkpoint.LostFill;
 import io.tidemark.recovery.checkpoint.LostInterval;
+import io.tidemark.recovery.checkpoint.RecoveryEntry;
 import io.tidemark.recovery.checkpoint.StoredLog;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.exchange.Exchange;
@@ -33,10 +34,11 @@ class CheckpointTest {
     private static final Exchange BOOKS = new Exchange(ReferenceData.builder()
             .addProduct("P", "0.1", "0", 1_000, 1_000)
             .addContract("C", "P", 0, "10", "1", "100", "50", "150", "0", 1)
-            .addMember("BUYER", "100000")
+            .addMember("BUYER", "1000000")
             .addMember("SELLER", "100000")
             .addAccount("B", "BUYER", 0, "")
             .addAccount("S", "SELLER", 1, "")
+            .addAccount("B2", "BUYER", 1, "")
             .build());
 
     private final SimulatedExchange exchange = startExchange();
@@ -85,6 +87,32 @@ class CheckpointTest {
         assertThat(readLostFills(GATEWAY)).containsExactly(purchase);
         assertThat(readLostFills(ENGINE)).containsExactlyInAnyOrder(purchase, sale);
         assertThat(readLostFills(exchange.getLayout().getShardGroup(0))).containsExactlyInAnyOrder(purchase, sale);
+    }
+
+    /** B940. */
+    @Test
+    void grantInTransitLetsNoOrderTrade() throws IOException {
+        placeOrder(exchange, 1, Side.SELL, PRICE);
+        exchange.runFor(Duration.ofSeconds(1));
+        exchange.getCluster().blockGroupLink(exchange.getLayout().getShardGroup(0), ENGINE);
+        // The whole position limit is more than the slices of the gateway and the engine.
+        exchange.sendRequest(
+                new SimulatedRequest.NewOrder(0, 1, 0, Side.BUY, Effect.OPEN, 1_000, PRICE, TimeInForce.DAY));
+        exchange.runFor(Duration.ofMillis(50));
+        assertThat(exchange.getEngine(0).getTradeCount()).isZero();
+        Checkpoint checkpoint = findCheckpoint(group -> listLogs(exchange, group));
+        var recovered = new SimulatedExchange(BOOKS, exchange.getConfig());
+
+        RecoveryEntry.writeSnapshots(
+                checkpoint,
+                checkpoint.getWallTimesUs().getMax(),
+                group -> List.of(
+                        recovered.getCluster().getGroupNodes(group).get(0).getDisk()));
+
+        recovered.adoptSnapshots();
+        assertThat(recovered.getEngine(0).getTradeCount())
+                .as("only the skipped ids")
+                .isEqualTo(1L << 32);
     }
 
     /** Of the other groups, only the replica that was killed before the trade survives. */
