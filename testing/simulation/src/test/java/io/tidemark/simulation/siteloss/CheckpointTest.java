@@ -38,7 +38,6 @@ class CheckpointTest {
             .addMember("SELLER", "100000")
             .addAccount("B", "BUYER", 0, "")
             .addAccount("S", "SELLER", 1, "")
-            .addAccount("B2", "BUYER", 1, "")
             .build());
 
     private final SimulatedExchange exchange = startExchange();
@@ -92,12 +91,13 @@ class CheckpointTest {
     /** B940. */
     @Test
     void grantInTransitLetsNoOrderTrade() throws IOException {
-        placeOrder(exchange, 1, Side.SELL, PRICE);
+        exchange.executeRequest(
+                new SimulatedRequest.NewOrder(0, 1, 0, Side.BUY, Effect.OPEN, 400, PRICE * 3 / 2, TimeInForce.DAY));
         exchange.runFor(Duration.ofSeconds(1));
         exchange.getCluster().blockGroupLink(exchange.getLayout().getShardGroup(0), ENGINE);
-        // The whole position limit is more than the slices of the gateway and the engine.
+        // The margin at the fill's price exceeds the freeze by more than the engine's slice.
         exchange.sendRequest(
-                new SimulatedRequest.NewOrder(0, 1, 0, Side.BUY, Effect.OPEN, 1_000, PRICE, TimeInForce.DAY));
+                new SimulatedRequest.NewOrder(1, 1, 0, Side.SELL, Effect.OPEN, 400, PRICE, TimeInForce.DAY));
         exchange.runFor(Duration.ofMillis(50));
         assertThat(exchange.getEngine(0).getTradeCount()).isZero();
         Checkpoint checkpoint = findCheckpoint(group -> listLogs(exchange, group));
