@@ -41,7 +41,7 @@ Forwarded commands are no constraint on the cut. An engine already tolerates one
 
 `recover` applies one more entry to each group, and writes only the resulting snapshot. So no node, audit or event store has to understand a jump of the sequence numbers.
 
-- Shard 0's entry has an ordinary halt and fences every gateway. Each other group's entry has shard 0's whole backlog, so the halt and the fence precede any order in transit, and follow any resume in transit. No new way to halt or cancel was needed.
+- Shard 0's entry has an ordinary halt and fences every gateway. Each other group's entry has shard 0's whole backlog, so the halt and the fence precede any order in transit, and follow any resume in transit. An engine gets the fences first ([B940](bugs/b940-recovery.md)). No new way to halt or cancel was needed.
 - The design's incarnation number is the existing `cluster_id`, which peers, directories, clients and resume points already check.
 - A counter of incarnations would repeat if one backup is recovered twice. Numbers instead advance by the microseconds since the checkpoint, plus 2^32.
 - A withdrawal that was pending at the cut may have been paid afterwards. It is dropped without a result, and a refusal during the halt is not recorded, so that the desk can enter either under its id.
@@ -65,6 +65,22 @@ the checkpoint was 0.28 s old.
 
 The first version advanced all groups in parallel rounds. 900,000 entries of 13 groups took 21,000 rounds: 17.4 and 4.8 s, against 2.6 and 1.7 s on one thread (cold and warm, on a busy machine). A blocked group now
 waits at its peer, which resubmits it: 8.1 and 4.0 s on 31 threads, and 4.4 and 1.9 s on 4. Entries of 2 µs gain nothing from threads; those of the full size are meant to.
+
+## At full size
+
+One machine of 32 cores ran the three nodes, the load and the copy, on one disk: `benchmarks/run load --preset tidemark --seed 941 --duration 55 --skip-audit --run-beside COMMAND`. There is one run of each, without an audit or an added round trip, so none counts.
+
+| Beside 300,000 orders/s | Accept p99 | Rejects | Stolen cores |
+|---|---|---|---|
+| Nothing | 26 ms | 64 | 1.8 |
+| A backup from second 25: 1.5 GB in 59 s, 159 CPU seconds | 822 ms | 79,727 | 2.3 |
+| A standby: 3.1 GB, 194 CPU seconds | 621 ms | 404,600 | 3.9 |
+
+**Both miss the target of 20%.** The worst seconds, of 0.4 to 1.2 s, fall into the time of the verification, which then replayed on all cores; the backup's did so at the lowest priority. The backup's first six seconds, in which it
+presumably only copied, had a p99 of 14 to 21 ms. The host was noisy too: that run had 774 ms before the backup started, and the standby's run had 20 to 276 ms outside those seconds, which this cannot attribute.
+The launcher now gives both commands four cores and the lowest priority. That is not measured, and neither is a copy on another machine, for which both are meant.
+
+The standby's lag was 0.3 to 0.8 s in 19 of 23 samples, and up to 2.7 s during the verification. Its promotion took 78 s: 46.6 s for `recover`, 30.1 s for the start and 1.5 s for the resume. The recovered cluster passed the audit.
 
 ## Checks
 

@@ -91,13 +91,12 @@ class CheckpointTest {
     /** B940. */
     @Test
     void grantInTransitLetsNoOrderTrade() throws IOException {
-        exchange.executeRequest(
-                new SimulatedRequest.NewOrder(0, 1, 0, Side.BUY, Effect.OPEN, 400, PRICE * 3 / 2, TimeInForce.DAY));
+        placeOrder(exchange, 0, Side.BUY, PRICE - Prices.ONE);
+        placeOrder(exchange, 1, Side.SELL, PRICE);
         exchange.runFor(Duration.ofSeconds(1));
         exchange.getCluster().blockGroupLink(exchange.getLayout().getShardGroup(0), ENGINE);
-        // The margin at the fill's price exceeds the freeze by more than the engine's slice.
-        exchange.sendRequest(
-                new SimulatedRequest.NewOrder(1, 1, 0, Side.SELL, Effect.OPEN, 400, PRICE, TimeInForce.DAY));
+        // This needs more of the position limit than the slices of the gateway and the engine.
+        exchange.sendRequest(new SimulatedRequest.Replace(0, 1, 700, PRICE));
         exchange.runFor(Duration.ofMillis(50));
         assertThat(exchange.getEngine(0).getTradeCount()).isZero();
         Checkpoint checkpoint = findCheckpoint(group -> listLogs(exchange, group));
