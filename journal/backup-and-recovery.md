@@ -41,7 +41,7 @@ Forwarded commands are no constraint on the cut. An engine already tolerates one
 
 `recover` applies one more entry to each group, and writes only the resulting snapshot. So no node, audit or event store has to understand a jump of the sequence numbers.
 
-- Shard 0's entry has an ordinary halt and fences every gateway. Each other group's entry has shard 0's whole backlog, so the halt and the fence precede any order in transit, and follow any resume in transit. An engine gets the fences first ([B940](bugs/b940-recovery.md)). No new way to halt or cancel was needed.
+- Shard 0's entry has an ordinary halt and fences every gateway. Each other group's entry has shard 0's whole backlog, so the halt and the fence precede any order in transit, and follow any resume in transit. An engine matches nothing in that entry ([B940](bugs/b940-recovery.md)). No new way to halt or cancel was needed.
 - The design's incarnation number is the existing `cluster_id`, which peers, directories, clients and resume points already check.
 - A counter of incarnations would repeat if one backup is recovered twice. Numbers instead advance by the microseconds since the checkpoint, plus 2^32.
 - A withdrawal that was pending at the cut may have been paid afterwards. It is dropped without a result, and a refusal during the halt is not recorded, so that the desk can enter either under its id.

@@ -5,9 +5,8 @@
 Seeds 2000, 2070 and 931007 had a new trade in a cluster that should have been halted. The lost interval usually has the same trade, so the desk would have entered it twice.
 
 An engine's recovery entry has shard 0's backlog in order, and the halt and the fences come last. A grant before them completed a replace that waited for lots of a position limit, and that replace traded.
-The entry now repeats the fences as commands before all messages.
-
-Two guesses for the test were wrong: a new order that waits for lots, and a fill that waits for funds, did not trade without the fix. `CheckpointTest.grantInTransitLetsNoOrderTrade` has the replace.
+The matcher now counts as halted for the whole entry. Repeating the fences as commands before all messages (ffa4b9a4) passed the three seeds too, and took more code.
+`CheckpointTest.grantInTransitLetsNoOrderTrade` has such a replace.
 
 ## B941: a false violation of a position limit
 

@@ -334,8 +334,6 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case BeginRecoveryDecoder.TEMPLATE_ID ->
                 matcher.beginRecovery(Messages.wrapDecoder(new BeginRecoveryDecoder(), buffer, offset)
                         .skippedNumberCount());
-            // Only a recovery logs a fence as a command.
-            case FenceDecoder.TEMPLATE_ID -> onFence(Messages.wrapDecoder(fenceDecoder, buffer, offset));
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
             default -> requests.onCommand(buffer, offset, length);

@@ -10,9 +10,9 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.BeginRecoveryEncoder;
-import io.tidemark.protocol.wire.FenceDecoder;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.replication.channel.ChannelState;
+import io.tidemark.replication.channel.packet.ChannelPacket;
 import io.tidemark.replication.channel.packet.MessageFrames;
 import io.tidemark.replication.entry.PendingRecords;
 import io.tidemark.replication.entry.ReplicatedState;
@@ -27,8 +27,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -104,24 +102,15 @@ public final class RecoveryEntry {
 
     private ReplicatedState<StateMachine> deliverBacklog(ChannelState sender, int senderGroup, int group)
             throws IOException {
-        long startPosition = checkpoint.groups.get(group).state.getChannels().getReceivedPosition(senderGroup);
-        Map<Long, DirectBuffer> framesByPosition = new TreeMap<>();
-        for (long position = startPosition; position < sender.getSentPosition(group); ) {
+        PendingRecords records = beginRecords();
+        long position = checkpoint.groups.get(group).state.getChannels().getReceivedPosition(senderGroup);
+        while (position < sender.getSentPosition(group)) {
             DirectBuffer frames = sender.readSentFrames(group, position);
-            int length = MessageFrames.HEADER_LENGTH + MessageFrames.getMessageLength(frames, 0);
-            framesByPosition.put(position, new UnsafeBuffer(frames, 0, length));
+            int length = MessageFrames.getCompleteLength(
+                    frames, 0, Math.min(frames.capacity(), ChannelPacket.MAX_PAYLOAD_LENGTH));
+            records.addMessages(senderGroup, position, frames, 0, length);
             position += length;
         }
-        PendingRecords records = beginRecords();
-        // An earlier message, such as a grant, would let a waiting order trade. An engine ignores the repetition of a
-        // fence.
-        for (DirectBuffer frame : framesByPosition.values()) {
-            if (Messages.getTemplateId(frame, MessageFrames.HEADER_LENGTH) == FenceDecoder.TEMPLATE_ID) {
-                records.addCommand(frame, MessageFrames.HEADER_LENGTH, frame.capacity() - MessageFrames.HEADER_LENGTH);
-            }
-        }
-        framesByPosition.forEach(
-                (position, frame) -> records.addMessages(senderGroup, position, frame, 0, frame.capacity()));
         return applyToCopy(group, records);
     }
 
