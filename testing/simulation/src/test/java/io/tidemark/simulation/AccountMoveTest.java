@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
 import io.tidemark.replication.simulated.SimulatedNode;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -97,6 +98,28 @@ class AccountMoveTest extends ScriptedTest {
         exchange.waitUntilQuiescent();
         assertThat(getLongLots(0)).isZero();
         assertWithdrawable("1000");
+    }
+
+    @Test
+    void accountTradesUntilItsOwnBatchMoves() {
+        assertSucceeds(createCommand(new Command.AddAccounts(IntStream.range(0, 500)
+                .mapToObj(index -> new Command.NewAccount("N" + index, "M1", 0, null))
+                .toList())));
+        int last = exchange.getReferenceData().requireAccount("N499");
+        assertSucceeds(createBuy(ACCOUNT, 1, "90"));
+        exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+
+        Call move =
+                exchange.sendRequest(new SimulatedRequest.OperatorCommand("move", new Command.MoveAllAccounts(0, 1)));
+        runForMs(500);
+
+        assertResponse(createBuy(ACCOUNT, 1, "90"), Reason.ACCOUNT_MOVED);
+        assertResponse(createClosingSell(last, 1, "100"), Reason.INSUFFICIENT_POSITION);
+        assertRejected(new Command.MoveAccount("N499", 2), "account 'N499' is moving to gateway 1");
+        healFaults();
+        assertThat(move.getReason()).isEqualTo(Reason.NONE);
+        assertThat(exchange.getLedger(0).getChange("move").detail()).startsWith("503 accounts from gateway-0");
+        assertThat(exchange.getReferenceData().getAccountGateway(last)).isOne();
     }
 
     @Test
