@@ -30,6 +30,12 @@ a probe follows the last fills to every shard; one reference update switches the
 
 `MoveModel` has eight rules, and finds a violation without each of them. Half of the simulator's seeds move accounts. The first 60 seeds completed 2,932 commands, and left 101 accounts that had moved from a lost gateway.
 
+## The pause
+
+One client placed an order every few milliseconds beside a replay of 3,000 orders/s, on three nodes of a busy machine. With 4,000 accounts, its longest interval between two accepts was 302 ms
+in the first move, 29 to 44 ms in the next three, and 246 ms when 998 accounts moved. With 76,000 accounts and an overloaded machine, single moves took 0.3 to 1.2 s, and 19,000 accounts
+at once 7.2 s. So `--all-from` now moves 500 at a time. Nothing was measured at full size.
+
 ## Moving a node to another host
 
 `cluster move-node` keeps a node's replicas and loops, so the routes of running peers stay valid, and only their addresses change. Two things needed more than an edit:

@@ -436,6 +436,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
     public void endEntry() {
         publishFills();
         reclaimLostGateways();
+        authority.advanceMoves();
         corrector.runSlice(this::onRevalued);
         advanceSettlement();
         reviewFunds();

@@ -225,9 +225,14 @@ public final class ChangeAuthority {
         moves.onProbeStatus(status);
     }
 
+    /** A move changes the figures of this shard's members, which the same entry must publish (B950). */
+    public void advanceMoves() {
+        moves.advanceMoves((key, updates) -> startRollout(key, planner.planMove(updates)));
+    }
+
     public void advanceRollouts() {
         regroupings.advanceRegroupings((key, update) -> startRollout(key, planner.planRegroupingStep(update)));
-        moves.advanceMoves((key, updates) -> startRollout(key, planner.planMove(updates)));
+
         if (probedSettlement != null) {
             checkProbe(probedSettlement);
         }

@@ -1,0 +1,7 @@
+# B950: a replica of shard 0 that started from a snapshot could diverge after a move
+
+Shard 0 switched an account at the end of an entry, after it had published its members' figures. The member's mark as changed is in no snapshot,
+so a replica that started from exactly that entry skipped the update, and sent a warning at another time. The simulator's snapshot check found it
+(seed 36317, with batches of 2 accounts).
+
+Moves now advance before the figures are published.
