@@ -35,4 +35,14 @@ The remaining passes are those of small accounts. A cache with identical results
 **B903.** A grant resumed an account's whole queue of up to 16,384 requests in one entry, which stalled the event loop for 55 to 80 ms. An entry now decides 512 of them, plus as many as it has queued itself,
 plus one for each further account.
 
+**On a cluster.** `benchmarks/run scenario market-maker-drain --preset tidemark --seed 12 --duration 6 --utilization 90` ran on one 32-core machine, alternately on d94c830e and its parent.
+All three runs of the parent exceeded a timeout of 72 s, so they have no figures; an earlier build had [23,574 false rejects](../short-shard-entries.md#why-market-maker-drain-fails) in 100,000.
+The three of d94c830e took 52 s at most and passed the audit. They miss the target of 10 requests to the shards in 1,000 orders.
+
+| False rejects in 100,000 | Accept p99, ms | Requests in 1,000 orders | Stolen CPU seconds in the whole run |
+|---|---|---|---|
+| 0.28 | 40.8 | 11.1 | 6.9 |
+| 0 | 19.0 | 10.4 | 0.2 |
+| 0.17 | 27.0 | 10.8 | 3.6 |
+
 **Still open.** While the slices are swept, no bound but the tightest fits, so each new order takes a pass. A steep chain has no base, because its slack is the credit of all spreads after the earlier fills.
