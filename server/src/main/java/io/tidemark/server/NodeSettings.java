@@ -29,8 +29,8 @@ public record NodeSettings(Topology topology, ReplicaDefinition node, int lostRe
     /** Raised when a log or a snapshot changes its meaning, so that a node refuses it instead of misreading it. */
     static final int STATE_MACHINE_VERSION = 6;
 
-    /** Entries are spaced evenly, so a command waits for a twelfth of a commit on average (journal/thread-placement.md). */
-    private static final int PIPELINE_DEPTH = 6;
+    /** Entries are spaced evenly, so a command waits for an eighth of a commit on average. More add bytes and gain no time (journal/entry-packing.md). */
+    private static final int PIPELINE_DEPTH = 4;
 
     public NodeSettings(Topology topology, ReplicaDefinition node) {
         this(topology, node, LogConfig.NO_REPLICA);

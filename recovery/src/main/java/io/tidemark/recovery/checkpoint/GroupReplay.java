@@ -110,7 +110,7 @@ final class GroupReplay {
         RecordBatch entry = reader.getEntry();
         index = hasUnappliedEntry ? entry.getIndex() - 1 : reader.getCommitIndex();
         if (hasUnappliedEntry) {
-            records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+            records.readEntry(state, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
         }
         return hasUnappliedEntry;
     }

@@ -131,7 +131,7 @@ final class LogTail {
         int[] shardGroups = layout.listGroups(Role.LEDGER).toArray();
         long[] sentPositions =
                 Arrays.stream(shardGroups).mapToLong(channels::getSentPosition).toArray();
-        records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        records.readEntry(replay.state, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
         endTimeUs = Math.max(endTimeUs, records.getWallTimeUs());
         while (records.moveToNext()) {
             addFillReports(records.getFrames());

@@ -2,35 +2,24 @@ package io.tidemark.replication.entry;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.tidemark.protocol.HeapBuffer;
-import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Visits the received messages and acknowledgements of an entry of any release, without applying it. */
 public final class ChannelRecords {
-    private final HeapBuffer records = new HeapBuffer(new byte[0]);
+    private final RecordUnpacker unpacker = new RecordUnpacker();
+    private final DirectBuffer records = unpacker.getRecords();
     private long wallTimeUs;
     private int offset;
     private int nextOffset;
     private int endOffset;
 
-    /** Copies the entry, and moves the cursor before its first record. */
-    public void readEntry(DirectBuffer buffer, int entryOffset, int length) {
+    /** Copies the entry that follows {@code state}, and moves the cursor before its first record. */
+    public void readEntry(ReplicatedState<?> state, DirectBuffer buffer, int entryOffset, int length) {
         wallTimeUs = buffer.getLong(entryOffset + EntryFormat.WALL_TIME_OFFSET, LITTLE_ENDIAN);
-        int start = entryOffset + EntryFormat.HEADER_LENGTH;
-        int end = entryOffset + length - (TermAgeTrailer.isPresent(buffer, entryOffset) ? TermAgeTrailer.LENGTH : 0);
-        boolean isPacked = buffer.getByte(entryOffset) != EntryFormat.FIRST_VERSION && start < end;
+        unpacker.context.copyFrom(state.getPackingContext());
         nextOffset = 0;
-        endOffset = isPacked ? ZeroSuppression.getUnpackedLength(buffer, start) : end - start;
-        if (endOffset + Long.BYTES > records.capacity()) {
-            records.wrap(new byte[BitUtil.findNextPositivePowerOfTwo(endOffset + Long.BYTES)]);
-        }
-        if (isPacked) {
-            ZeroSuppression.unpackBytes(buffer, start, end, records);
-        } else {
-            records.putBytes(0, buffer, start, endOffset);
-        }
+        endOffset = unpacker.unpackEntry(buffer, entryOffset, length);
     }
 
     /** Returns the leader's Unix time at the entry. */

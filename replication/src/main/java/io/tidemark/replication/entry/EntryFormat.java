@@ -7,7 +7,7 @@ import org.agrona.DirectBuffer;
 
 /**
  * The layout of a log entry: a header, then records up to the end of the entry. The records, if there are any, are packed
- * as a whole by {@link ZeroSuppression}. Integers are little-endian.
+ * as {@link PackingContext} describes. Integers are little-endian.
  *
  * <pre>
  * header           uint8 version, uint8 isFirst, int64 leaderTimeNs, int64 wallTimeUs
@@ -25,6 +25,9 @@ final class EntryFormat {
 
     /** An entry of this version has no trailer, and is not packed. */
     static final byte FIRST_VERSION = 1;
+
+    /** An entry between these two versions has the int32 length of its records, and their {@link ZeroSuppression}. */
+    static final byte FIRST_VERSION_WITH_CONTEXT = 5;
 
     static final int IS_FIRST_OFFSET = 1;
     static final int LEADER_TIME_OFFSET = 2;

@@ -13,6 +13,7 @@ import org.agrona.MutableDirectBuffer;
  */
 public final class PendingRecords implements ChannelInput {
     private final ChannelBuffer records = new ChannelBuffer();
+    private final RecordPacker packer = new RecordPacker();
     private final int maxEntryInputBytes;
     private int commandByteCount;
     private boolean acceptsMessages = true;
@@ -80,13 +81,16 @@ public final class PendingRecords implements ChannelInput {
         putShort(recordOffset + EntryFormat.IS_STALLED_OFFSET, isStalled ? 1 : 0);
     }
 
-    /** Writes a header to {@code entry}, moves the oldest records that fit behind it, and returns the entry's length. */
+    /** Writes a header to {@code entry}, moves the oldest records that fit behind it, and returns the entry's length. The entries must be applied in order, without a gap. */
     public int buildEntry(MutableDirectBuffer entry, boolean isFirst, long leaderTimeNs, long wallTimeUs) {
         entry.putByte(0, EntryFormat.VERSION);
         entry.putByte(EntryFormat.IS_FIRST_OFFSET, (byte) (isFirst ? 1 : 0));
         entry.putLong(EntryFormat.LEADER_TIME_OFFSET, leaderTimeNs, LITTLE_ENDIAN);
         entry.putLong(EntryFormat.WALL_TIME_OFFSET, wallTimeUs, LITTLE_ENDIAN);
 
+        if (isFirst) {
+            packer.startTerm();
+        }
         DirectBuffer buffer = records.getBuffer();
         int offset = records.getOffset(records.getStartPosition());
         int maxLength = getMaxRecordsLength(entry.capacity());
@@ -103,14 +107,14 @@ public final class PendingRecords implements ChannelInput {
         }
         int entryLength = length == 0
                 ? EntryFormat.HEADER_LENGTH
-                : ZeroSuppression.packBytes(buffer, offset, length, entry, EntryFormat.HEADER_LENGTH);
+                : packer.packRecords(buffer, offset, length, entry, EntryFormat.HEADER_LENGTH);
         records.removeBefore(records.getStartPosition() + length);
         return entryLength;
     }
 
     /** Returns how many bytes of records an entry of {@code entryCapacity} bytes takes. */
     public static int getMaxRecordsLength(int entryCapacity) {
-        return ZeroSuppression.getMaxInputLength(entryCapacity - EntryFormat.HEADER_LENGTH);
+        return RecordPacker.getMaxRecordsLength(entryCapacity - EntryFormat.HEADER_LENGTH);
     }
 
     private int appendChannelRecord(byte type, int group, long position, int payloadLength) {

@@ -3,7 +3,6 @@ package io.tidemark.replication.entry;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.util.Objects.requireNonNull;
 
-import io.tidemark.protocol.HeapBuffer;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.replication.channel.ChannelState;
 import io.tidemark.replication.channel.Outbox;
@@ -17,7 +16,6 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Function;
-import org.agrona.BitUtil;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +34,7 @@ public final class ReplicatedState<S extends StateMachine> {
 
     private static final int INITIAL_RECORDS_CAPACITY = 16 << 10;
 
-    private final HeapBuffer unpackedRecords = new HeapBuffer(new byte[INITIAL_RECORDS_CAPACITY]);
+    private final RecordUnpacker unpacker = new RecordUnpacker();
     private final InputCursor preview = new InputCursor();
     private final ChannelState channels;
     private final Function<Outbox, S> stateMachineFactory;
@@ -96,6 +94,10 @@ public final class ReplicatedState<S extends StateMachine> {
         return channels;
     }
 
+    PackingContext getPackingContext() {
+        return unpacker.context;
+    }
+
     /** Returns the log time of the latest entry. */
     public long getLogTimeNs() {
         return logTimeNs;
@@ -119,21 +121,14 @@ public final class ReplicatedState<S extends StateMachine> {
         logTimeNs = entryTimeNs;
 
         target.beginEntry(logTimeNs, buffer.getLong(offset + EntryFormat.WALL_TIME_OFFSET, LITTLE_ENDIAN));
-        int endOffset = offset + length;
         if (TermAgeTrailer.isPresent(buffer, offset)) {
             long previousTermAgeNs = TermAgeTrailer.getPreviousTermAgeNs(buffer, offset, length);
             target.limitOmittedTime(Math.max(0, previousTermAgeNs - previousLeaderTimeNs));
-            endOffset -= TermAgeTrailer.LENGTH;
         }
         if (isFirst) {
             target.onLeaderChange();
         }
-        int recordOffset = offset + EntryFormat.HEADER_LENGTH;
-        if (version == EntryFormat.FIRST_VERSION || recordOffset == endOffset) {
-            applyRecords(target, buffer, recordOffset, endOffset);
-        } else {
-            applyRecords(target, unpackedRecords, 0, unpackRecords(buffer, recordOffset, endOffset));
-        }
+        applyRecords(target, unpacker.getRecords(), unpacker.unpackEntry(buffer, offset, length));
         target.endEntry();
     }
 
@@ -141,6 +136,9 @@ public final class ReplicatedState<S extends StateMachine> {
         output.writeByte(predecessor == null ? EntryFormat.VERSION : version);
         output.writeLong(logTimeNs);
         output.writeLong(leaderStartTimeNs);
+        if (predecessor == null || version >= EntryFormat.FIRST_VERSION_WITH_CONTEXT) {
+            unpacker.context.writeSnapshot(output);
+        }
         channels.writeSnapshot(output);
         (predecessor == null ? stateMachine : predecessor).writeSnapshot(output);
     }
@@ -154,6 +152,9 @@ public final class ReplicatedState<S extends StateMachine> {
         }
         logTimeNs = input.readLong();
         leaderStartTimeNs = input.readLong();
+        if (snapshotVersion >= EntryFormat.FIRST_VERSION_WITH_CONTEXT) {
+            unpacker.context.readSnapshot(input);
+        }
         channels.readSnapshot(input);
         selectStateMachine(snapshotVersion).readSnapshot(input);
     }
@@ -204,20 +205,10 @@ public final class ReplicatedState<S extends StateMachine> {
         }
     }
 
-    /** Fills {@link #unpackedRecords}, and returns the length of the records. */
-    private int unpackRecords(DirectBuffer buffer, int offset, int endOffset) {
-        int length = ZeroSuppression.getUnpackedLength(buffer, offset);
-        if (length > unpackedRecords.capacity()) {
-            unpackedRecords.wrap(new byte[BitUtil.findNextPositivePowerOfTwo(length)]);
-        }
-        ZeroSuppression.unpackBytes(buffer, offset, endOffset, unpackedRecords);
-        return length;
-    }
-
-    private void applyRecords(StateMachine target, DirectBuffer buffer, int startOffset, int endOffset) {
-        channels.prefetchBacklogs(endOffset - startOffset);
-        target.previewInput(preview.wrapRecords(buffer, startOffset, endOffset));
-        for (int recordOffset = startOffset; recordOffset < endOffset; ) {
+    private void applyRecords(StateMachine target, DirectBuffer buffer, int length) {
+        channels.prefetchBacklogs(length);
+        target.previewInput(preview.wrapRecords(buffer, 0, length));
+        for (int recordOffset = 0; recordOffset < length; ) {
             int recordLength = EntryFormat.getRecordLength(buffer, recordOffset);
             applyRecord(target, buffer, recordOffset, recordLength);
             recordOffset += recordLength;

@@ -2,19 +2,14 @@ package io.tidemark.replication.entry;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
-import io.tidemark.protocol.base.Invariant;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 
 /**
- * Omits the zero bytes of an entry's records, which halves them ({@code journal/entry-packing.md}).
- *
- * <p>The packed form is the int32 length of the input, and then one group for each 8 bytes of it: a tag whose bit {@code i}
- * is set if byte {@code i} is not zero, followed by those bytes. A group takes three masked shifts and no branch.
+ * Omits zero bytes ({@code journal/entry-packing.md}). Each word of the input becomes a <em>group</em>: a tag whose bit {@code i} is
+ * set if byte {@code i} is not zero, followed by those bytes. A group takes three masked shifts and no branch.
  */
 final class ZeroSuppression {
-    private static final int LENGTH_PREFIX_LENGTH = Integer.BYTES;
-    private static final int MAX_GROUP_LENGTH = 1 + Long.BYTES;
     private static final long LOW_BITS = 0x7f7f7f7f7f7f7f7fL;
 
     /** Multiplying by this collects bit 0 of each byte in the highest byte. */
@@ -29,15 +24,9 @@ final class ZeroSuppression {
 
     private ZeroSuppression() {}
 
-    /** Returns the length of the longest input whose packed form always fits in {@code capacity} bytes. */
-    static int getMaxInputLength(int capacity) {
-        return (capacity - LENGTH_PREFIX_LENGTH) / MAX_GROUP_LENGTH * Long.BYTES;
-    }
-
     /** Returns the offset behind the packed form. Up to 8 bytes from there on are overwritten too. */
     static int packBytes(DirectBuffer source, int offset, int length, MutableDirectBuffer target, int targetOffset) {
-        target.putInt(targetOffset, length, LITTLE_ENDIAN);
-        int groupOffset = targetOffset + LENGTH_PREFIX_LENGTH;
+        int groupOffset = targetOffset;
         int wholeLength = length & -Long.BYTES;
         for (int index = 0; index < wholeLength; index += Long.BYTES) {
             groupOffset = putGroup(source.getLong(offset + index, LITTLE_ENDIAN), target, groupOffset);
@@ -49,32 +38,38 @@ final class ZeroSuppression {
         return wholeLength == length ? groupOffset : putGroup(lastWord, target, groupOffset);
     }
 
-    static int getUnpackedLength(DirectBuffer source, int offset) {
-        return source.getInt(offset, LITTLE_ENDIAN);
-    }
-
-    /**
-     * Writes whole words to the start of {@code target}. At least 4 bytes of {@code source} must precede {@code offset}, because
-     * a group is read as the word that ends with it.
-     */
-    static void unpackBytes(DirectBuffer source, int offset, int endOffset, MutableDirectBuffer target) {
-        int length = getUnpackedLength(source, offset);
-        int groupOffset = offset + LENGTH_PREFIX_LENGTH;
+    /** Writes {@code length} bytes to {@code target}, as whole words. Returns the offset behind their groups. */
+    static int unpackBytes(DirectBuffer source, int offset, MutableDirectBuffer target, int targetOffset, int length) {
+        int endOffset = offset;
         for (int index = 0; index < length; index += Long.BYTES) {
-            int tag = Byte.toUnsignedInt(source.getByte(groupOffset));
-            int byteCount = Integer.bitCount(tag);
-            groupOffset += 1 + byteCount;
-            long word = source.getLong(groupOffset - Long.BYTES, LITTLE_ENDIAN) >>> (Long.SIZE - Byte.SIZE * byteCount);
-            int masks = tag * MASKS_PER_TAG;
-            word ^= (word ^ word << 32) & MASKS[masks + 2];
-            word ^= (word ^ word << 16) & MASKS[masks + 1];
-            word ^= (word ^ word << 8) & MASKS[masks];
-            target.putLong(index, word & MASKS[masks + TAG_BYTES_MASK], LITTLE_ENDIAN);
+            int tag = getTag(source, endOffset);
+            endOffset += getGroupLength(tag);
+            target.putLong(targetOffset + index, getWord(tag, source, endOffset), LITTLE_ENDIAN);
         }
-        Invariant.check(groupOffset == endOffset, "the packed records end with the entry", groupOffset, endOffset);
+        return endOffset;
     }
 
-    private static int putGroup(long word, MutableDirectBuffer target, int offset) {
+    static int getTag(DirectBuffer source, int groupOffset) {
+        return Byte.toUnsignedInt(source.getByte(groupOffset));
+    }
+
+    static int getGroupLength(int tag) {
+        return 1 + Integer.bitCount(tag);
+    }
+
+    /** Unpacks the group that ends at {@code endOffset}, which must be at least 8, because it is read as one word. */
+    static long getWord(int tag, DirectBuffer source, int endOffset) {
+        long word = source.getLong(endOffset - Long.BYTES, LITTLE_ENDIAN)
+                >>> (Long.SIZE - Byte.SIZE * Integer.bitCount(tag));
+        int masks = tag * MASKS_PER_TAG;
+        word ^= (word ^ word << 32) & MASKS[masks + 2];
+        word ^= (word ^ word << 16) & MASKS[masks + 1];
+        word ^= (word ^ word << 8) & MASKS[masks];
+        return word & MASKS[masks + TAG_BYTES_MASK];
+    }
+
+    /** Returns the offset behind the group. */
+    static int putGroup(long word, MutableDirectBuffer target, int offset) {
         long nonZeroFlags = (((word & LOW_BITS) + LOW_BITS) | word) & ~LOW_BITS;
         int tag = (int) (((nonZeroFlags >>> 7) * TAG_MULTIPLIER) >>> 56);
         int masks = tag * MASKS_PER_TAG;
@@ -83,7 +78,7 @@ final class ZeroSuppression {
         packed = moveBytesDown(packed, MASKS[masks + 2], 32);
         target.putByte(offset, (byte) tag);
         target.putLong(offset + 1, packed, LITTLE_ENDIAN);
-        return offset + 1 + Integer.bitCount(tag);
+        return offset + getGroupLength(tag);
     }
 
     private static long moveBytesDown(long word, long mask, int bitCount) {

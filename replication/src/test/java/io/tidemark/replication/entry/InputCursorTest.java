@@ -19,9 +19,9 @@ class InputCursorTest {
         records.addMessages(0, 0, new HeapBuffer(new byte[] {1, 0, 'f'}), 0, 3);
         records.addAcknowledgement(2, 0, false);
         var packed = new HeapBuffer(new byte[256]);
-        int length = records.getByteCount();
-        var entry = new HeapBuffer(new byte[256]);
-        ZeroSuppression.unpackBytes(packed, EntryFormat.HEADER_LENGTH, records.buildEntry(packed, false, 0, 0), entry);
+        var unpacker = new RecordUnpacker();
+        int length = unpacker.unpackEntry(packed, 0, records.buildEntry(packed, false, 0, 0));
+        var entry = unpacker.getRecords();
 
         InputCursor cursor = new InputCursor().wrapRecords(entry, 0, length);
         List<Input> inputs = new ArrayList<>();

@@ -1,7 +1,6 @@
 package io.tidemark.replication.entry;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.HeapBuffer;
 import java.util.Arrays;
@@ -9,7 +8,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ZeroSuppressionTest {
-    private static final int OFFSET = 4;
+    private static final int OFFSET = 8;
     private static final int CAPACITY = 100;
 
     @Test
@@ -26,26 +25,10 @@ class ZeroSuppressionTest {
                 }
                 byte[] packed = packBytes(input);
 
-                assertThat(packed).hasSize(OFFSET + 4 + (length + 7) / 8 + nonZeroCount);
-                assertThat(unpackBytes(packed, packed.length)).isEqualTo(input);
+                assertThat(packed).hasSize(OFFSET + (length + 7) / 8 + nonZeroCount);
+                assertThat(unpackBytes(packed, length)).isEqualTo(input);
             }
         }
-    }
-
-    @Test
-    void longestInputWithoutZerosFits() {
-        byte[] input = new byte[ZeroSuppression.getMaxInputLength(CAPACITY)];
-        Arrays.fill(input, Byte.MIN_VALUE);
-        byte[] packed = packBytes(input);
-
-        assertThat(unpackBytes(packed, packed.length)).isEqualTo(input).hasSize(80);
-    }
-
-    @Test
-    void refusesAnEndThatDoesNotMatchTheLength() {
-        byte[] packed = packBytes(new byte[] {1, 0, 2});
-
-        assertThatThrownBy(() -> unpackBytes(packed, packed.length - 1)).hasMessageContaining("end with the entry");
     }
 
     private static byte[] packBytes(byte[] input) {
@@ -54,10 +37,10 @@ class ZeroSuppressionTest {
         return Arrays.copyOf(target.byteArray(), endOffset);
     }
 
-    private static byte[] unpackBytes(byte[] packed, int endOffset) {
-        var source = new HeapBuffer(packed);
+    private static byte[] unpackBytes(byte[] packed, int length) {
         var target = new HeapBuffer(new byte[CAPACITY]);
-        ZeroSuppression.unpackBytes(source, OFFSET, endOffset, target);
-        return Arrays.copyOf(target.byteArray(), ZeroSuppression.getUnpackedLength(source, OFFSET));
+        assertThat(ZeroSuppression.unpackBytes(new HeapBuffer(packed), OFFSET, target, 0, length))
+                .isEqualTo(packed.length);
+        return Arrays.copyOf(target.byteArray(), length);
     }
 }
