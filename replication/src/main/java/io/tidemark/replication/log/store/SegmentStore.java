@@ -203,7 +203,10 @@ public final class SegmentStore {
         long position = segment.getPosition(fromIndex);
         long maxEndIndex = Math.min(maxIndex + 1, files.findSegmentEnd(fromIndex));
         long endIndex = fromIndex + 1;
-        while (endIndex < maxEndIndex && segment.getPosition(endIndex + 1) - position <= maxLength) {
+        // The file lacks the latest entries of a full buffer.
+        long maxEndPosition =
+                Math.min(position + maxLength, writer.isBuffered(position) ? Long.MAX_VALUE : writer.getFilePosition());
+        while (endIndex < maxEndIndex && segment.getPosition(endIndex + 1) <= maxEndPosition) {
             endIndex++;
         }
         int length = (int) (segment.getPosition(endIndex) - position);

@@ -47,6 +47,21 @@ class SegmentStoreTest {
     }
 
     @Test
+    void readFromAFileEndsBeforeTheEntriesThatOnlyTheBufferHas() {
+        LogConfig config =
+                LogConfig.builder().setBufferBytes(LogConfig.MIN_BUFFER_BYTES).build();
+        store = new SegmentStore(disk, new SnapshotStore(disk), config, createWriterOfFullLog());
+        appendEntries(5, 1, 5001);
+        syncStore();
+        while (store.hasCapacity(5001)) {
+            appendEntries(1, 1, 5001);
+        }
+
+        assertThat(store.readRecords(1, store.getLastIndex(), 64 << 10, new RecordBatch()))
+                .isEqualTo(5);
+    }
+
+    @Test
     void openFilesDoNotGrowWithTheSegments() {
         for (int count = 0; count < 200; count++) {
             appendEntries(1, 1, 5001);
