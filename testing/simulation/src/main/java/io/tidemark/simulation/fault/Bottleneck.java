@@ -35,11 +35,11 @@ enum Bottleneck {
     private static final long REJECTION_COST_NS = ORDER_COST_NS / 10;
 
     /** Enough for {@link #ORDERS_PER_SECOND} only if about 70% of them trade. */
-    static final int DISK_BYTES_PER_SECOND = 525_000;
+    static final int DISK_BYTES_PER_SECOND = 180_000;
 
     // Measured, including the entries' headers.
-    private static final double LOGGED_BYTES_PER_TRADED_ORDER = 119;
-    private static final double LOGGED_BYTES_PER_REJECTION = 18.6;
+    private static final double LOGGED_BYTES_PER_TRADED_ORDER = 40.7;
+    private static final double LOGGED_BYTES_PER_REJECTION = 8;
 
     /** Returns the orders per second for which the rejections leave capacity, at {@code load} times the capacity. */
     double computeMaxAcceptRate(double load) {
