@@ -475,6 +475,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         corrector.sendNotice();
         receiver.completeChanges();
         authority.advanceRollouts();
+        // Shard 0 applies a rollout's first stage at once, and the move of an account confirms its positions.
+        publishFills();
         monitor.endEntry();
         lateMembers.endEntry();
         warnings.endEntry();

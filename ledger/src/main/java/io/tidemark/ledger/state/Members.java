@@ -1,6 +1,7 @@
 package io.tidemark.ledger.state;
 
 import io.tidemark.marks.ContractPrices;
+import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.FillReportDecoder;
 import io.tidemark.protocol.wire.PositionTotalEncoder;
@@ -234,6 +235,7 @@ public final class Members {
     }
 
     public void writeSnapshot(DataOutput output, Set<Long> writtenVersions) throws IOException {
+        Invariant.check(changedMembers.isEmpty(), "an entry publishes its changes of margin");
         accountPositions.writeTo(output);
         memberPositions.writeTo(output);
         for (LedgerMember member : members) {
