@@ -22,6 +22,10 @@ final class RecordUnpacker {
         return records;
     }
 
+    int getRecordsLength() {
+        return recordsLength;
+    }
+
     /** Returns the length of the entry's records. */
     int unpackEntry(DirectBuffer entry, int offset, int length) {
         if (entry.getByte(offset + EntryFormat.IS_FIRST_OFFSET) != 0) {
@@ -32,8 +36,9 @@ final class RecordUnpacker {
         sourceOffset = offset + EntryFormat.HEADER_LENGTH;
         recordsLength = 0;
         if (version == EntryFormat.FIRST_VERSION || sourceOffset == endOffset) {
-            records.putBytes(0, entry, sourceOffset, ensureCapacity(endOffset - sourceOffset));
-            return endOffset - sourceOffset;
+            recordsLength = ensureCapacity(endOffset - sourceOffset);
+            records.putBytes(0, entry, sourceOffset, recordsLength);
+            return recordsLength;
         }
         int expectedLength;
         if (version < EntryFormat.FIRST_VERSION_WITH_CONTEXT) {

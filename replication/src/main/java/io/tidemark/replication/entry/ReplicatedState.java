@@ -94,6 +94,11 @@ public final class ReplicatedState<S extends StateMachine> {
         return channels;
     }
 
+    /** Returns the unpacked length of the latest entry's records. */
+    public int getRecordsLength() {
+        return unpacker.getRecordsLength();
+    }
+
     PackingContext getPackingContext() {
         return unpacker.context;
     }

@@ -279,8 +279,12 @@ public final class SimulatedExchange {
         return getLedger(LedgerRequest.AUTHORITY_SHARD).getReferenceData();
     }
 
+    public ReplicatedState<StateMachine> getState(int group) {
+        return monitors.get(group).getState();
+    }
+
     public StateMachine getStateMachine(int group) {
-        return monitors.get(group).getState().getStateMachine();
+        return getState(group).getStateMachine();
     }
 
     /** Returns the index of the latest entry that {@link #getStateMachine} includes. */

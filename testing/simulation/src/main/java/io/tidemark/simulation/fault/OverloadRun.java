@@ -89,7 +89,8 @@ final class OverloadRun {
     /** Checks an overload and the recovery from it, and returns the number of rejected orders. */
     long verifyOverload(double load, Duration duration) {
         var loggedBytes = new MutableLong();
-        exchange.addCommitListener((group, buffer, offset, length) -> loggedBytes.addAndGet(length));
+        exchange.addCommitListener(
+                (group, buffer, offset, length) -> loggedBytes.addAndGet(Bottleneck.computeDiskBytes(exchange, group)));
         List<Call> overloadCalls = sendTraffic(load, duration);
         Invariant.check(
                 bottleneck != Bottleneck.DISK
