@@ -110,10 +110,14 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} engines, so it withholds credit and withdrawals." }
       - alert: TidemarkPricesStale
-        expr: max by (group) (tidemark_stale_contracts and tidemark_leader == 1) > 0 unless max by (group) (tidemark_stale_engines and tidemark_leader == 1) > 0
+        expr: max by (group) (tidemark_stale_contracts and tidemark_leader == 1) > 0 unless max by (group) ((tidemark_stale_engines + tidemark_stale_outside_feeds) and tidemark_leader == 1) > 0
         for: 10s
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.group }} lacks current prices of {{ $value }} contracts, because two engines cannot reach each other." }
+      - alert: TidemarkOutsideFeedStale
+        expr: max(tidemark_stale_outside_feeds and tidemark_leader == 1) > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $value }} products reject orders because their outside feed has stopped. See `desk leads`, and restart the feed or run `desk mark-source PRODUCT trades`." }
       - alert: TidemarkLeadIdle
         expr: max(tidemark_idle_leads and tidemark_leader == 1) > 0
         for: 1m

@@ -547,6 +547,19 @@
       <field name="ageNs" id="2" type="int64" description="From the last answered poll of the engine to the probe's arrival, or 0 if the poll was later"/>
       <field name="engine" id="3" type="int32"/>
     </group>
+    <group name="feeds" id="4" dimensionType="GroupSize" description="The owned products whose marks come from an outside feed">
+      <field name="ageNs" id="5" type="int64" description="From the time of the feed's latest prices to the probe's arrival, or 0 if that time was later"/>
+      <field name="product" id="6" type="int32"/>
+    </group>
+  </sbe:message>
+
+  <!-- In an owner's log only: the rows of a feed's batch that concern its products. -->
+  <sbe:message name="LoggedFeedMarks" id="840" sinceVersion="5">
+    <field name="timeUs" id="1" type="int64" description="The Unix time at which the prices were current"/>
+    <group name="marks" id="2" dimensionType="GroupSize">
+      <field name="price" id="3" type="int64"/>
+      <field name="contract" id="4" type="int32"/>
+    </group>
   </sbe:message>
 
   <!-- An owner to every shard: the preceding price sets reflect the engine's first eventCount trades and operators' marks. -->

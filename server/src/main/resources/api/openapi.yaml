@@ -16,6 +16,7 @@ tags:
       credit, statements or transfers. A viewer or a read-only user changes nothing.
   - { name: risk, description: 'A risk user, for its own member; an operator; for a query of records also a read-only user.' }
   - { name: read_only, description: A read-only user or an operator. }
+  - { name: price_feed, description: 'A price feed or an operator. A price feed may otherwise read only /user, /exchange and /spreads.' }
   - { name: operator, description: An operator. The change is recorded with its name. }
 paths:
   /openapi.yaml:
@@ -869,6 +870,38 @@ paths:
         '200': { $ref: '#/components/responses/Completed' }
         '202': { $ref: '#/components/responses/InProgress' }
         default: { $ref: '#/components/responses/Error' }
+  /products/{product}/mark-source:
+    put:
+      operationId: setMarkSource
+      summary: Set whether trades or an outside feed move the marks
+      tags: [operator]
+      parameters:
+        - $ref: '#/components/parameters/product'
+        - $ref: '#/components/parameters/idempotencyKey'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, additionalProperties: false, required: [source], properties: { source: { enum: [trades, feed] } } }
+      responses:
+        '200': { $ref: '#/components/responses/Completed' }
+        '202': { $ref: '#/components/responses/InProgress' }
+        default: { $ref: '#/components/responses/Error' }
+  /feed-marks:
+    post:
+      operationId: sendFeedMarks
+      summary: Send a batch of an outside price feed
+      description: It needs no key, because a product ignores a batch that is not newer than its latest. The response takes at most 0.4 s.
+      tags: [price_feed]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: '#/components/schemas/FeedMarks' } } }
+      responses:
+        '200':
+          description: The batch is valid. Check which rows were applied
+          content:
+            application/json: { schema: { $ref: '#/components/schemas/FeedReceipt' } }
+        default: { $ref: '#/components/responses/Error' }
   /mark-confirmations:
     post:
       operationId: confirmMarks
@@ -1442,7 +1475,7 @@ components:
       required: [name, role, member, accounts, has_token]
       properties:
         name: { type: string }
-        role: { type: string, enum: [member, trader, risk, viewer, read_only, operator] }
+        role: { type: string, enum: [member, trader, risk, viewer, read_only, operator, price_feed] }
         member: { type: [string, 'null'] }
         accounts: { type: [array, 'null'], items: { $ref: '#/components/schemas/Name' }, description: Null for all accounts }
         has_token: { type: boolean, description: False if a restore has brought back a user whose token was revoked }
@@ -1520,7 +1553,7 @@ components:
       properties:
         rows: { type: array, items: { $ref: '#/components/schemas/User' } }
         next_cursor: { type: [string, 'null'] }
-    UserRole: { type: string, enum: [trader, risk, viewer, read_only, operator], description: The first three are for a member's user }
+    UserRole: { type: string, enum: [trader, risk, viewer, read_only, operator, price_feed], description: The first three are for a member's user }
     UserAccounts: { type: [array, 'null'], minItems: 1, maxItems: 10000, items: { $ref: '#/components/schemas/Name' } }
     NewUser:
       description: Without `accounts`, the user has all accounts of its member, later ones too. Only a trader or a viewer may have a list.
@@ -1983,13 +2016,40 @@ components:
     Lead:
       type: object
       additionalProperties: false
-      required: [product, lead, designated, idle, mark_volume]
+      required: [product, lead, designated, idle, mark_volume, mark_source, stale_feed]
       properties:
         product: { $ref: '#/components/schemas/Name' }
         lead: { $ref: '#/components/schemas/Name' }
         designated: { type: boolean, description: Whether an operator has chosen the lead }
         idle: { type: boolean, description: "Whether the product's other contracts keep trading while the lead has no trade and no two-sided quote" }
         mark_volume: { type: integer, format: int64 }
+        mark_source: { enum: [trades, feed] }
+        stale_feed: { type: boolean, description: Whether the feed's latest prices are 2 s old }
+    FeedMarks:
+      type: object
+      additionalProperties: false
+      required: [time_us, marks]
+      properties:
+        time_us: { type: integer, format: int64, description: The Unix time at which the prices were current }
+        marks:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items:
+            type: object
+            additionalProperties: false
+            required: [contract, price]
+            properties: { contract: { $ref: '#/components/schemas/Name' }, price: { $ref: '#/components/schemas/Decimal' } }
+    FeedReceipt:
+      type: object
+      additionalProperties: false
+      required: [applied_count, ignored, unreachable_groups]
+      properties:
+        applied_count: { type: integer }
+        ignored:
+          type: array
+          items: { type: object, required: [contract, cause], properties: { contract: { type: string }, cause: { type: string } } }
+        unreachable_groups: { type: array, items: { type: string }, description: The outcome of their products' rows is unknown }
     LeadPage:
       type: object
       additionalProperties: false

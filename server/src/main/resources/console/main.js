@@ -47,6 +47,7 @@ function showConsole(user) {
   if (user.role !== 'read_only') startCorrectionDialog(user.member);
   if (!user.member) {
     startLimitPanel();
+    startPolling('leads', (call) => getJson('leads', call), renderStaleFeeds, { version: settingsVersion });
     startActivityPanels();
     startNodePanel();
   }
@@ -60,6 +61,12 @@ function renderExchange({ trading_day, market_halted, products }) {
   const haltedNames = [...(market_halted ? ['whole market'] : []), ...products.filter((row) => row.halted).map((row) => row.product)];
   setText('#halts', `Halted: ${abbreviateList(haltedNames)}`, 'badge critical');
   Object.assign(findElement('#halts'), { hidden: haltedNames.length === 0, title: haltedNames.join(', ') });
+}
+
+function renderStaleFeeds({ rows }) {
+  const names = rows.filter((row) => row.stale_feed).map((row) => row.product);
+  setText('#stale-feeds', `Feed stale: ${abbreviateList(names)}`, 'badge critical');
+  Object.assign(findElement('#stale-feeds'), { hidden: names.length === 0, title: names.join(', ') });
 }
 
 findElement('#sign-in').addEventListener('submit', (event) => {

@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The connection of an operator, a read-only user or a member's risk user. Thread-safe. A future of a {@link Reason} completes with {@code
+ * The connection of an operator, a read-only user, a price feed or a member's risk user. Thread-safe. A future of a {@link Reason} completes with {@code
  * NONE} on success, and fails as those of {@link MemberClient} do.
  */
 public final class OperatorClient implements AdminCaller, AutoCloseable {

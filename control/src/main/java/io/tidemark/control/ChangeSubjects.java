@@ -146,6 +146,8 @@ public final class ChangeSubjects {
             return List.of(ORDER_SIZE + size.product());
         } else if (update instanceof ReferenceUpdate.SetMarkVolume volume) {
             return List.of(MARK_TERMS + volume.product());
+        } else if (update instanceof ReferenceUpdate.SetFeed feed) {
+            return List.of(MARK_TERMS + feed.product());
         } else if (update instanceof ReferenceUpdate.SetMarketHalt) {
             return List.of("halt of the market");
         } else if (update instanceof ReferenceUpdate.SetProductHalt halt) {

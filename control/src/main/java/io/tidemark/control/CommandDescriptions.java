@@ -43,6 +43,8 @@ public final class CommandDescriptions {
             return "Make " + formatName(lead.contract()) + " the lead of its product";
         } else if (command instanceof Command.SetMarkVolume volume) {
             return "Set the mark volume of " + formatName(volume.product()) + " to " + volume.lots();
+        } else if (command instanceof Command.SetMarkSource source) {
+            return "Set the mark source of " + formatName(source.product()) + " to " + Codes.getCode(source.source());
         } else if (command instanceof Command.ConfirmMarks confirmation) {
             return "Confirm the marks of "
                     + (confirmation.product() == null

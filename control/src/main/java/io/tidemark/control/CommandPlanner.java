@@ -8,6 +8,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.MarkSource;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.wire.CloseDayEncoder;
 import io.tidemark.protocol.wire.CloseExemptionEncoder;
@@ -69,6 +70,9 @@ public final class CommandPlanner {
             return planUpdates(List.of(new ReferenceUpdate.SetLead(lead.contract())));
         } else if (command instanceof Command.SetMarkVolume volume) {
             return planUpdates(List.of(new ReferenceUpdate.SetMarkVolume(volume.product(), volume.lots())));
+        } else if (command instanceof Command.SetMarkSource source) {
+            return planUpdates(
+                    List.of(new ReferenceUpdate.SetFeed(source.product(), source.source() == MarkSource.FEED)));
         } else if (command instanceof Command.SetMarginRate rate) {
             return planUpdates(List.of(new ReferenceUpdate.SetMarginRate(rate.product(), rate.marginRate())));
         } else if (command instanceof Command.SetPositionLimit limit) {

@@ -193,6 +193,8 @@ public final class RecentDecisions {
             return List.of("lead of " + getProductName(lead.contract(), referenceData));
         } else if (command instanceof Command.SetMarkVolume volume) {
             return List.of("mark volume of " + volume.product());
+        } else if (command instanceof Command.SetMarkSource source) {
+            return List.of("mark source of " + source.product());
         } else if (command instanceof Command.SetMarginRate rate) {
             return List.of("margin rate of " + rate.product());
         } else if (command instanceof Command.SetMaxOrderQuantity size) {

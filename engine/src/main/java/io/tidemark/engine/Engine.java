@@ -33,12 +33,14 @@ import io.tidemark.escrow.policy.AllocationPolicy;
 import io.tidemark.escrow.policy.OpeningAllocation;
 import io.tidemark.escrow.policy.ResourceIds;
 import io.tidemark.escrow.policy.Uptime;
+import io.tidemark.marks.MarkTable;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.MessageWriter;
 import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.Counters;
+import io.tidemark.protocol.admin.FeedMarks;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
@@ -66,6 +68,7 @@ import io.tidemark.protocol.wire.Flag;
 import io.tidemark.protocol.wire.ForwardedCancelDecoder;
 import io.tidemark.protocol.wire.GatewayLostDecoder;
 import io.tidemark.protocol.wire.KillSwitchDecoder;
+import io.tidemark.protocol.wire.LoggedFeedMarksDecoder;
 import io.tidemark.protocol.wire.MemberTokenDecoder;
 import io.tidemark.protocol.wire.OrderCapacityDecoder;
 import io.tidemark.protocol.wire.PeerProbeDecoder;
@@ -232,6 +235,11 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         return settings.getReferenceData();
     }
 
+    /** Returns the marks of the products that this engine owns, for reads only. */
+    public MarkTable getMarkTable() {
+        return marks.table;
+    }
+
     public long getTradeCount() {
         return matcher.getTradeCount();
     }
@@ -324,6 +332,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
             case ForwardedCancelDecoder.TEMPLATE_ID ->
                 onForwardedCancel(Messages.wrapDecoder(cancelDecoder, buffer, offset));
             case ReservationRequestDecoder.TEMPLATE_ID -> reservations.onRequest(buffer, offset);
+            case LoggedFeedMarksDecoder.TEMPLATE_ID -> marks.feeds.onBatch(buffer, offset);
             case CancelAllDecoder.TEMPLATE_ID ->
                 directCancels.onCancelAll(Messages.wrapDecoder(new CancelAllDecoder(), buffer, offset));
             case RetractOrdersDecoder.TEMPLATE_ID ->
@@ -348,6 +357,16 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
     @Override
     public List<byte[]> encodeCancelAll(CancelRequest.CancelAll request) {
         return directCancels.encodeCancelAll(request);
+    }
+
+    @Override
+    public List<byte[]> encodeFeedMarks(FeedMarks batch) {
+        return marks.feeds.encodeBatch(batch);
+    }
+
+    @Override
+    public FeedMarks.Receipt describeFeedMarks(FeedMarks batch) {
+        return marks.feeds.describeBatch(batch);
     }
 
     @Override

@@ -452,11 +452,10 @@ public abstract class GatewayFixture {
         // The engine responds to a probe at once.
         if (engine.hasMarkRequest && !replicas.unresponsiveGroups.get(ENGINE_GROUP)) {
             engine.hasMarkRequest = false;
-            applyMessage(
-                    ENGINE_GROUP,
-                    new UnsafeBuffer(Messages.encode(
-                            new PollAgesEncoder(),
-                            response -> response.enginesCount(1).next().ageNs(0).engine(0))));
+            applyMessage(ENGINE_GROUP, new UnsafeBuffer(Messages.encode(new PollAgesEncoder(), response -> {
+                response.enginesCount(1).next().ageNs(0).engine(0);
+                response.feedsCount(0);
+            })));
         }
     }
 

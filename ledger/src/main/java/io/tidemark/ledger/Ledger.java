@@ -215,7 +215,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 receiver,
                 changeLog,
                 leases);
-        reports = new LedgerReports(shard, marks, members, deficits, leases);
+        reports = new LedgerReports(shard, marks, members, deficits, leases, feedMonitor.probes);
         warnings = new ShardWarnings(shard, members, monitor::isInMarginCall);
         monitor.setMarginCallListener(warnings::reviewMarginCall);
     }

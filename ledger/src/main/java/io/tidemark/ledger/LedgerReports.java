@@ -10,11 +10,13 @@ import io.tidemark.ledger.state.Marks;
 import io.tidemark.ledger.state.Members;
 import io.tidemark.ledger.state.Shard;
 import io.tidemark.ledger.state.WideSum;
+import io.tidemark.marks.PriceProbes;
 import io.tidemark.protocol.Codes;
 import io.tidemark.protocol.Decimals;
 import io.tidemark.protocol.admin.ExchangeInfo;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
+import io.tidemark.protocol.admin.MarkSource;
 import io.tidemark.protocol.admin.Page;
 import io.tidemark.protocol.admin.Scope;
 import io.tidemark.protocol.admin.UserInfo;
@@ -53,8 +55,16 @@ final class LedgerReports {
     private final Members members;
     private final NegativeBalances deficits;
     private final GrantedLeases leases;
+    private final PriceProbes probes;
 
-    LedgerReports(Shard shard, Marks marks, Members members, NegativeBalances deficits, GrantedLeases leases) {
+    LedgerReports(
+            Shard shard,
+            Marks marks,
+            Members members,
+            NegativeBalances deficits,
+            GrantedLeases leases,
+            PriceProbes probes) {
+        this.probes = probes;
         this.shard = shard;
         this.marks = marks;
         this.members = members;
@@ -131,7 +141,9 @@ final class LedgerReports {
                             data.getContract(lead).name(),
                             data.findDesignatedLead(product) == lead,
                             marks.priceSets.getPrices(lead).isIdleLead,
-                            data.getProduct(product).markVolume());
+                            data.getProduct(product).markVolume(),
+                            data.getProduct(product).hasFeed() ? MarkSource.FEED : MarkSource.TRADES,
+                            probes.isFeedStale(product));
                 })
                 .toList();
     }
@@ -208,6 +220,9 @@ final class LedgerReports {
         metrics.put(
                 "idle_leads",
                 listLeads().stream().filter(ExchangeInfo.LeadInfo::idle).count());
+        metrics.put(
+                "stale_outside_feeds",
+                listLeads().stream().filter(ExchangeInfo.LeadInfo::staleFeed).count());
         return metrics;
     }
 

@@ -110,6 +110,12 @@ final class ContractMark {
         extendRange(price);
     }
 
+    /** The value stops at the bounds too, so only the feed's next price uses wider ones. */
+    void setFeedMark(long price) {
+        value = clamp(price, prices.lowerBound, prices.upperBound);
+        updateMark();
+    }
+
     /** Bounds stop a move and never cause one, so an unchanged value keeps its mark. */
     void setValue(long newValue) {
         if (newValue != value) {

@@ -8,6 +8,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ public final class MarkTable {
         ownedProducts = Arrays.stream(marksByProduct).filter(Objects::nonNull).toArray(ProductMarks[]::new);
         ownedContracts =
                 IntStream.range(0, reports.length).filter(this::isOwned).toArray();
+        for (int product = 0; product < marksByProduct.length; product++) {
+            if (marksByProduct[product] != null) {
+                marksByProduct[product].setHasFeed(data.getProduct(product).hasFeed());
+            }
+        }
         updateVolumes();
         selectLeads();
     }
@@ -158,6 +164,16 @@ public final class MarkTable {
         if (markNumber >= getMark(contract).markNumber) {
             getProduct(contract).setForwardedMark(getMark(contract), price);
         }
+    }
+
+    /** Applies a feed's prices for unexpired contracts of one owned product. */
+    public void setFeedMarks(SortedMap<Integer, Long> pricesByContract) {
+        getProduct(pricesByContract.firstKey()).setFeedMarks(pricesByContract);
+    }
+
+    /** Lets the evidence that a feed has overruled move the product's marks. */
+    public void onFeedEnd(int product) {
+        Objects.requireNonNull(marksByProduct[product]).rebaseSpreads();
     }
 
     /** Reduces the contract's range to its mark. */

@@ -27,6 +27,7 @@ public final class PriceProbes {
     public static final long PROBE_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private static final long NO_PROBE = Long.MIN_VALUE;
+    private static final long NO_FEED = Long.MAX_VALUE;
 
     private final GroupLayout layout;
     private final PriceSets priceSets;
@@ -42,6 +43,11 @@ public final class PriceProbes {
 
     /** By {@code owner * engineCount + polledEngine}. */
     private final long[] pollTimesNs;
+
+    /** By product, the time of its outside feed's latest prices, or {@link #NO_FEED}. A product can precede its listing. */
+    private long[] feedTimesNs = {};
+
+    private long[] feedOwners = {};
 
     private long nextProbeNs = PROBE_INTERVAL_NS;
     private boolean hasHadLeader;
@@ -74,6 +80,9 @@ public final class PriceProbes {
         if (hasHadLeader) {
             nextProbeNs = nowNs;
             Arrays.setAll(pollTimesNs, index -> pollTimesNs[index] - omittedNs);
+            Arrays.setAll(
+                    feedTimesNs,
+                    product -> feedTimesNs[product] == NO_FEED ? NO_FEED : feedTimesNs[product] - omittedNs);
             Arrays.setAll(answeredProbeTimesNs, engine -> answeredProbeTimesNs[engine] - omittedNs);
             Arrays.setAll(probeTimesNs, engine -> isProbing(engine) ? probeTimesNs[engine] - omittedNs : NO_PROBE);
         }
@@ -86,19 +95,69 @@ public final class PriceProbes {
         long probeNs = probeTimesNs[owner];
         probeTimesNs[owner] = NO_PROBE;
         answeredProbeTimesNs[owner] = probeNs;
+        long previousPollNs = pollTimesNs[owner * layout.engineCount() + owner];
         PollAgesDecoder.EnginesDecoder row =
                 Messages.wrapDecoder(decoder, buffer, offset).engines();
         while (row.hasNext()) {
             int index = owner * layout.engineCount() + row.next().engine();
+            previousPollNs = Math.max(previousPollNs, pollTimesNs[index]);
             pollTimesNs[index] = Math.max(pollTimesNs[index], probeNs - row.ageNs());
         }
+        updateFeedTimes(owner, probeNs, previousPollNs);
         if (nowNs - probeNs >= PROBE_INTERVAL_NS) {
             sendProbe(owner);
         }
     }
 
-    /** Returns the older of the poll times of the contract's engine and of its lead's engine. Takes constant time. */
+    /** A product that has just got a feed starts at {@code previousPollNs} at least, so that no response lowers a poll time. */
+    private void updateFeedTimes(int owner, long probeNs, long previousPollNs) {
+        PollAgesDecoder.FeedsDecoder row = decoder.feeds();
+        int endProduct = 0;
+        while (row.hasNext()) {
+            int product = row.next().product();
+            addProducts(product + 1);
+            clearFeeds(owner, endProduct, product);
+            endProduct = product + 1;
+            feedOwners[product] = owner;
+            feedTimesNs[product] = Math.max(
+                    feedTimesNs[product] == NO_FEED ? previousPollNs : feedTimesNs[product], probeNs - row.ageNs());
+        }
+        clearFeeds(owner, endProduct, feedTimesNs.length);
+    }
+
+    private void clearFeeds(int owner, int startProduct, int endProduct) {
+        for (int product = startProduct; product < endProduct; product++) {
+            feedTimesNs[product] = feedOwners[product] == owner ? NO_FEED : feedTimesNs[product];
+        }
+    }
+
+    private void addProducts(int productCount) {
+        int knownCount = feedTimesNs.length;
+        if (knownCount < productCount) {
+            feedTimesNs = Arrays.copyOf(feedTimesNs, productCount);
+            feedOwners = Arrays.copyOf(feedOwners, productCount);
+            Arrays.fill(feedTimesNs, knownCount, productCount, NO_FEED);
+        }
+    }
+
+    /** Returns whether the product's owner responds, but has no current prices of its outside feed. */
+    public boolean isFeedStale(int product) {
+        return getFeedTimeNs(product) <= nowNs - MAX_AGE_NS
+                && nowNs - answeredProbeTimesNs[(int) feedOwners[product]] < MAX_AGE_NS;
+    }
+
+    private long getFeedTimeNs(int product) {
+        return product < feedTimesNs.length ? feedTimesNs[product] : NO_FEED;
+    }
+
+    /** Returns the oldest of the poll times of the contract's engine and of its lead's engine, and the time of its feed. Takes constant time. */
     public long getPollTimeNs(int contract) {
+        return Math.min(
+                getEnginePollTimeNs(contract),
+                getFeedTimeNs(priceSets.getReferenceData().getContract(contract).product()));
+    }
+
+    private long getEnginePollTimeNs(int contract) {
         ReferenceData data = priceSets.getReferenceData();
         Contract terms = data.getContract(contract);
         int lead = priceSets.findLead(terms.product());
@@ -113,12 +172,15 @@ public final class PriceProbes {
         return nowNs - getPollTimeNs(contract) >= MAX_AGE_NS;
     }
 
-    /** Returns whether the contract's prices reflect all that was committed at {@code timeNs}. If not, it probes the owner. */
+    /**
+     * Returns whether the contract's prices reflect all that was committed at {@code timeNs}, and its feed is not stale. It probes the owner if
+     * polls are missing. No probe hastens a feed.
+     */
     public boolean requirePolls(int contract, long timeNs) {
-        if (getPollTimeNs(contract) >= timeNs) {
-            return true;
-        }
         ReferenceData data = priceSets.getReferenceData();
+        if (getEnginePollTimeNs(contract) >= timeNs) {
+            return getFeedTimeNs(data.getContract(contract).product()) > nowNs - MAX_AGE_NS;
+        }
         sendProbe(data.getOwnerEngine(data.getContract(contract).product()), /* requiresPolls= */ true);
         return false;
     }
@@ -165,6 +227,9 @@ public final class PriceProbes {
         Snapshots.writeLongs(output, probeTimesNs);
         Snapshots.writeLongs(output, answeredProbeTimesNs);
         Snapshots.writeLongs(output, pollTimesNs);
+        output.writeInt(feedTimesNs.length);
+        Snapshots.writeLongs(output, feedTimesNs);
+        Snapshots.writeLongs(output, feedOwners);
     }
 
     public void readSnapshot(DataInput input) throws IOException {
@@ -173,5 +238,8 @@ public final class PriceProbes {
         Snapshots.readLongs(input, probeTimesNs);
         Snapshots.readLongs(input, answeredProbeTimesNs);
         Snapshots.readLongs(input, pollTimesNs);
+        addProducts(input.readInt());
+        Snapshots.readLongs(input, feedTimesNs);
+        Snapshots.readLongs(input, feedOwners);
     }
 }

@@ -11,6 +11,8 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 
 /** Computes the marks of one product from its contracts' reports and operators' marks, by the rules in {@code docs/formats.md}. */
@@ -33,6 +35,10 @@ final class ProductMarks {
     ContractMark[] contracts;
 
     private ContractMark lead;
+
+    /** A copy of the setting. Trades and quotes then only widen the ranges. */
+    private boolean hasFeed;
+
     private long equalReportCount = SETTLING_REPORT_COUNT;
     private long idleReportCount;
 
@@ -127,6 +133,33 @@ final class ProductMarks {
         }
     }
 
+    void setHasFeed(boolean isEnabled) {
+        hasFeed = isEnabled;
+    }
+
+    /**
+     * Applies a feed's prices by contract, within the bounds. The other contracts move as the lead does if it has a price, or else as the
+     * first that has one. It confirms nothing, so a feed cannot make gains withdrawable.
+     */
+    void setFeedMarks(SortedMap<Integer, Long> prices) {
+        ContractMark reference = prices.containsKey(lead.contract)
+                ? lead
+                : Stream.of(contracts)
+                        .filter(mark -> mark.contract == prices.firstKey())
+                        .findFirst()
+                        .orElseThrow();
+        long previousMark = reference.prices.mark;
+        reference.setFeedMark(Objects.requireNonNull(prices.get(reference.contract)));
+        long leadMove = reference.unscaleMove(add(reference.prices.mark, -previousMark));
+        for (ContractMark mark : contracts) {
+            if (mark != reference && !mark.isExpired) {
+                mark.setFeedMark(prices.getOrDefault(mark.contract, add(mark.value, mark.scaleMove(leadMove))));
+            }
+        }
+        lead.evidence.discardLeadTrades();
+        rebaseSpreads();
+    }
+
     /** Applies and confirms a single mark that the contract's engine has forwarded. */
     void setForwardedMark(ContractMark marked, long price) {
         if (marked == lead) {
@@ -193,7 +226,7 @@ final class ProductMarks {
             long evidentPrice = clamp(mark.prices.mark, floor, ceiling);
             extendOtherRanges(mark, Math.min(evidentPrice, report.tradedLow));
             extendOtherRanges(mark, Math.max(evidentPrice, report.tradedHigh));
-            if (isCounted) {
+            if (isCounted && !hasFeed) {
                 mark.updateSpread(floor, ceiling, lead.value);
             }
         }
@@ -228,7 +261,12 @@ final class ProductMarks {
 
     private void updateLead(long floor, long ceiling, boolean hasTrades) {
         long previousValue = lead.value;
-        lead.setValue(lead.evidence.updateLeadPrice(previousValue, lead.terms));
+        long evidentValue = lead.evidence.updateLeadPrice(previousValue, lead.terms);
+        if (hasFeed) {
+            lead.observeLeadMove(add(evidentValue, -previousValue));
+        } else {
+            lead.setValue(evidentValue);
+        }
         for (ContractMark mark : contracts) {
             if (isFollower(mark)) {
                 if (lead.value != previousValue) {
@@ -236,6 +274,7 @@ final class ProductMarks {
                 } else if (hasTrades) {
                     mark.releaseMark();
                 }
+                mark.observeLeadMove(add(evidentValue, -lead.value));
                 mark.observeLeadMove(Math.min(0, add(lead.report.tradedLow, -lead.value)));
                 mark.observeLeadMove(Math.max(0, add(lead.report.tradedHigh, -lead.value)));
                 mark.limitProvisionalSpread(
@@ -252,6 +291,6 @@ final class ProductMarks {
 
     private void setIdleReportCount(long count) {
         idleReportCount = count;
-        lead.prices.isIdleLead = count >= IDLE_REPORT_COUNT;
+        lead.prices.isIdleLead = count >= IDLE_REPORT_COUNT && !hasFeed;
     }
 }

@@ -139,6 +139,7 @@ public final class ReferenceDataCodec {
         if (hasMarkTerms) {
             output.writeUTF(product.lead());
             output.writeLong(product.markVolume());
+            output.writeBoolean(product.hasFeed());
         }
     }
 
@@ -150,7 +151,9 @@ public final class ReferenceDataCodec {
                 input.readLong(),
                 input.readLong(),
                 input.readLong());
-        return hasMarkTerms ? product.withMarkTerms(input.readUTF(), input.readLong()) : product;
+        return hasMarkTerms
+                ? product.withMarkTerms(input.readUTF(), input.readLong()).withFeed(input.readBoolean())
+                : product;
     }
 
     static void writeContract(Contract contract, DataOutput output) throws IOException {

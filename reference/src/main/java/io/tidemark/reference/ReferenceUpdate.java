@@ -209,6 +209,14 @@ public sealed interface ReferenceUpdate {
         }
     }
 
+    /** Sets whether only an outside feed moves a product's marks. */
+    record SetFeed(String product, boolean isEnabled) implements ReferenceUpdate {
+        @Override
+        public void applyTo(ReferenceDataBuilder builder) {
+            builder.updateProduct(product, current -> current.withFeed(isEnabled));
+        }
+    }
+
     /** Halts or resumes one product. */
     record SetProductHalt(String product, boolean isHalted) implements ContractUpdate {
         @Override

@@ -50,6 +50,7 @@ final class ReferenceUpdateCodec {
     private static final int ADD_PRODUCT_WITH_MARK_TERMS = 30;
     private static final int SET_LEAD = 31;
     private static final int SET_MARK_VOLUME = 32;
+    private static final int SET_FEED = 33;
     private static final int SET_SPREAD = 40;
     private static final int REMOVE_SPREAD = 41;
     private static final int SET_CALENDAR_CHARGE = 42;
@@ -117,6 +118,10 @@ final class ReferenceUpdateCodec {
             output.writeByte(SET_MARK_VOLUME);
             output.writeUTF(update.product());
             output.writeLong(update.lots());
+        } else if (source instanceof ReferenceUpdate.SetFeed update) {
+            output.writeByte(SET_FEED);
+            output.writeUTF(update.product());
+            output.writeBoolean(update.isEnabled());
         } else if (source instanceof SetLead update) {
             output.writeByte(SET_LEAD);
             output.writeUTF(update.contract());
@@ -176,6 +181,7 @@ final class ReferenceUpdateCodec {
             case ADD_PRODUCT, ADD_PRODUCT_WITH_MARK_TERMS ->
                 new AddProduct(ReferenceDataCodec.readProduct(type == ADD_PRODUCT_WITH_MARK_TERMS, input));
             case SET_MARK_VOLUME -> new SetMarkVolume(input.readUTF(), input.readLong());
+            case SET_FEED -> new ReferenceUpdate.SetFeed(input.readUTF(), input.readBoolean());
             case SET_LEAD -> new SetLead(input.readUTF());
             case ADD_CONTRACT -> new AddContract(ReferenceDataCodec.readContract(input));
             case ADD_SPREAD -> new AddSpread(ReferenceDataCodec.readSpread(input));

@@ -39,6 +39,7 @@ final class EngineChecker extends GroupChecker {
     private final Engine engine;
     private final FillSequence fills;
     private final LotCoverage lots;
+    private final FeedAudit feeds;
     private final TradingHalts halts;
     private final SelfMatchChecker selfMatches;
     private final BustBook busts = new BustBook();
@@ -65,6 +66,7 @@ final class EngineChecker extends GroupChecker {
         balances = new HolderBalances(group, cluster.opening(), engine::getReferenceData);
         halts = new TradingHalts(engine, cluster.layout().gatewayCount());
         selfMatches = new SelfMatchChecker(engine);
+        feeds = new FeedAudit(engine);
         lots = new LotCoverage(/* isEngine= */ true, balances, engine::getReferenceData);
     }
 
@@ -83,6 +85,7 @@ final class EngineChecker extends GroupChecker {
         balances.observeReceived(buffer, offset);
         halts.observeReceived(buffer, offset);
         selfMatches.observeReceived(sourceGroup, buffer, offset);
+        feeds.observeMessage(buffer, offset);
         lots.observeMessage(sourceGroup, buffer, offset);
     }
 
@@ -90,6 +93,7 @@ final class EngineChecker extends GroupChecker {
     void observeSent(int destinationGroup, DirectBuffer buffer, int offset) {
         halts.observeSent(buffer, offset);
         selfMatches.observeSent(destinationGroup, buffer, offset);
+        feeds.observeMessage(buffer, offset);
         switch (Messages.getTemplateId(buffer, offset)) {
             case FillReportDecoder.TEMPLATE_ID ->
                 observeFill(destinationGroup, Messages.wrapDecoder(fillDecoder, buffer, offset));
@@ -113,10 +117,17 @@ final class EngineChecker extends GroupChecker {
     }
 
     @Override
+    public void onCommand(DirectBuffer buffer, int offset, int length) {
+        feeds.observeMessage(buffer, offset);
+        super.onCommand(buffer, offset, length);
+    }
+
+    @Override
     public void endEntry() {
         super.endEntry();
         checkTradeIsComplete();
         busts.endEntry();
+        feeds.endEntry();
     }
 
     @Override

@@ -9,7 +9,8 @@ public enum AuditedPromise {
     DEPOSIT_USABLE("a deposit becomes usable within 1 second"),
     WITHDRAWAL_AFTER_RECALL("a withdrawal is acknowledged only after all slices are reclaimed"),
     EVENT_ORDER("each account sees its events in order"),
-    WARNINGS("every margin call is announced, and each warning follows from its figures");
+    WARNINGS("every margin call is announced, and each warning follows from its figures"),
+    FEED_MARKS("no trade or quote moves the marks of a product with an outside feed");
 
     private final String description;
 

@@ -21,6 +21,8 @@ import picocli.CommandLine.Command;
             MarkCommands.ConfirmMarks.class,
             MarkCommands.SetLead.class,
             MarkCommands.SetMarkVolume.class,
+            MarkCommands.SetMarkSource.class,
+            MarkCommands.SendFeedMarks.class,
             ControlCommands.SetMarginRate.class,
             ControlCommands.SetPositionLimit.class,
             ControlCommands.SetMaxOrderSize.class,

@@ -73,7 +73,12 @@ final class GroupCalls {
 
     /** Calls {@code groups} concurrently, and returns the results of those that answer in time, by group. */
     <R> SortedMap<Integer, R> callReachable(IntStream groups, AdminRequest<R> request) throws IOException {
-        return awaitReachable(groups, group -> caller.callIfAvailable(group, request, OPTIONAL_TIMEOUT));
+        return callReachable(groups, request, OPTIONAL_TIMEOUT);
+    }
+
+    <R> SortedMap<Integer, R> callReachable(IntStream groups, AdminRequest<R> request, Duration timeout)
+            throws IOException {
+        return awaitReachable(groups, group -> caller.callIfAvailable(group, request, timeout));
     }
 
     private static <R> SortedMap<Integer, R> awaitReachable(

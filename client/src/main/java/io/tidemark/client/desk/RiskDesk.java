@@ -13,6 +13,7 @@ import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.Counters;
 import io.tidemark.protocol.admin.DecisionOrder;
 import io.tidemark.protocol.admin.ExchangeInfo;
+import io.tidemark.protocol.admin.FeedMarks;
 import io.tidemark.protocol.admin.FeedPosition;
 import io.tidemark.protocol.admin.GatewayActivity;
 import io.tidemark.protocol.admin.LedgerFunds;
@@ -46,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * OutcomeUnknownException}, repeat the call with the same key: it takes effect once.
  */
 public final class RiskDesk extends MemberQueries {
+    private static final Duration FEED_TIMEOUT = Duration.ofMillis(350);
+
     /** Long enough for a lost gateway to be fenced and reclaimed, after which no change waits for it. */
     public static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(30);
 
@@ -376,5 +379,26 @@ public final class RiskDesk extends MemberQueries {
         GroupCalls.Poll<LedgerProgress> poll =
                 () -> calls.callGroup(calls.getLayout().getShardGroup(shard), new LedgerRequest.GetLedgerProgress());
         return GroupCalls.pollUntil(poll.readValue(), poll, isDone, PROGRESS_TIMEOUT);
+    }
+
+    /**
+     * Sends a batch of an outside price feed. It waits at most 0.4 s, and names the engines that have not responded, so that the outage of one
+     * makes no other product stale. An unknown or repeated contract, or a price out of range, throws and changes nothing.
+     */
+    public FeedMarks.Receipt sendFeedMarks(FeedMarks batch) throws IOException {
+        SortedMap<Integer, FeedMarks.Receipt> receipts =
+                calls.callReachable(calls.getLayout().listGroups(Role.ENGINE), batch, FEED_TIMEOUT);
+        return new FeedMarks.Receipt(
+                receipts.values().stream()
+                        .mapToInt(FeedMarks.Receipt::appliedCount)
+                        .sum(),
+                receipts.values().stream()
+                        .flatMap(receipt -> receipt.ignored().stream())
+                        .toList(),
+                calls.getLayout()
+                        .listGroups(Role.ENGINE)
+                        .filter(group -> !receipts.containsKey(group))
+                        .mapToObj(calls.getLayout()::getGroupName)
+                        .toList());
     }
 }

@@ -122,7 +122,7 @@ public final class UserPlanner {
         if (user.role() == AccessRole.MEMBER || user.role().hasMember() != (user.member() != null)) {
             throw new InvalidInputException("role " + Codes.getCode(user.role()) + " is not valid "
                     + (user.member() == null
-                            ? "without a member; expected operator or read_only"
+                            ? "without a member; expected operator, read_only or price_feed"
                             : "for a member's user; expected trader, risk or viewer"));
         }
         if (user.role() == AccessRole.RISK && user.accounts() != null) {

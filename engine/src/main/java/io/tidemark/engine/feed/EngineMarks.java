@@ -45,11 +45,13 @@ public final class EngineMarks {
     private static final int FIRST_VERSION_WITH_OPEN_INTERESTS = 4;
 
     public final MarkReporter reporter;
+    public final OutsideFeeds feeds;
+    public final MarkTable table;
 
     private final int engine;
     private final GroupLayout layout;
     private final MessageWriter writer;
-    private final MarkTable table;
+
     private final MarkPoller poller;
     private final PricePublisher publisher;
     private final PendingProbes probes;
@@ -89,8 +91,10 @@ public final class EngineMarks {
         poller = new MarkPoller(engine, layout, table, reporter, writer);
         publisher = new PricePublisher(layout, table, poller, outbox, writer);
         deferredMarks = new DeferredMarks(layout.getShardGroup(LedgerRequest.AUTHORITY_SHARD), writer);
-        probes = new PendingProbes(layout, poller, publisher, outbox, writer);
+        feeds = new OutsideFeeds(referenceData, table, this::onFeedMarks);
+        probes = new PendingProbes(layout, poller, publisher, feeds, outbox, writer);
         setReferenceData(referenceData);
+        feeds.setReferenceData(referenceData);
     }
 
     public void onUpgrade(int sourceVersion) {
@@ -101,6 +105,7 @@ public final class EngineMarks {
         nowNs = logTimeNs;
         omittedNs = PriceProbes.MAX_AGE_NS;
         publisher.beginEntry(wallTimeUs);
+        feeds.beginEntry(logTimeNs, wallTimeUs);
         if (upgradedVersion != NO_UPGRADE) {
             completeUpgrade();
         }
@@ -112,6 +117,7 @@ public final class EngineMarks {
 
     public void onLeaderChange() {
         poller.onLeaderChange(omittedNs);
+        feeds.onLeaderChange(omittedNs);
     }
 
     /** Applies the message and returns true if it concerns marks. */
@@ -190,6 +196,7 @@ public final class EngineMarks {
 
     public void onReferenceChange(ReferenceData data, List<ReferenceUpdate> updates) {
         setReferenceData(data);
+        feeds.setReferenceData(data);
         for (ReferenceUpdate update : updates) {
             if (update instanceof ReferenceUpdate.SetPriceLimits limits) {
                 table.setLimits(data.requireContract(limits.contract()), limits.lowerLimit(), limits.upperLimit());
@@ -205,6 +212,7 @@ public final class EngineMarks {
         deferredMarks.supersedeAllMarks();
         reporter.beginDay();
         table.beginDay();
+        feeds.setReferenceData(referenceData);
         publisher.publishChanges(closedDay, /* isFromOperator= */ true);
         layout.listGroups(Role.LEDGER).forEach(group -> publisher.resumeGroup(group, closedDay));
         releaseEarlyMessages();
@@ -240,6 +248,7 @@ public final class EngineMarks {
         previousMarks.writeSnapshot(output);
         earlyMessages.writeSnapshot(output);
         deferredMarks.writeSnapshot(output);
+        feeds.writeSnapshot(output);
     }
 
     public void readSnapshot(DataInput input, ReferenceData data) throws IOException {
@@ -253,6 +262,7 @@ public final class EngineMarks {
         previousMarks.readSnapshot(input);
         earlyMessages.readSnapshot(input);
         deferredMarks.readSnapshot(input);
+        feeds.readSnapshot(input, data);
     }
 
     /** Resting orders are no evidence, because they may precede an operator's mark. */
@@ -341,6 +351,11 @@ public final class EngineMarks {
     private void resetRange(int contract) {
         table.confirmMark(contract);
         countOperatorMark();
+    }
+
+    private void onFeedMarks() {
+        reporter.countEvent();
+        hasChanges = true;
     }
 
     private void countOperatorMark() {

@@ -24,6 +24,7 @@ final class PendingProbes {
     private final GroupLayout layout;
     private final MarkPoller poller;
     private final PricePublisher publisher;
+    private final OutsideFeeds feeds;
     private final Outbox outbox;
     private final MessageWriter writer;
     private final PollAgesEncoder encoder = new PollAgesEncoder();
@@ -36,7 +37,13 @@ final class PendingProbes {
     private final long[] arrivalTimesNs;
 
     PendingProbes(
-            GroupLayout layout, MarkPoller poller, PricePublisher publisher, Outbox outbox, MessageWriter writer) {
+            GroupLayout layout,
+            MarkPoller poller,
+            PricePublisher publisher,
+            OutsideFeeds feeds,
+            Outbox outbox,
+            MessageWriter writer) {
+        this.feeds = feeds;
         this.layout = layout;
         this.poller = poller;
         this.publisher = publisher;
@@ -117,6 +124,7 @@ final class PendingProbes {
                     .ageNs(Math.max(0, arrivalNs - poller.getPollTimeNs(engine, nowNs)))
                     .engine(engine);
         }
+        feeds.encodeAges(encoder, arrivalNs);
         writer.send(group, encoder);
     }
 }

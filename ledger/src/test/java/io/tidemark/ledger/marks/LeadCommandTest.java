@@ -7,6 +7,7 @@ import io.tidemark.protocol.Prices;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.ExchangeInfo.LeadInfo;
+import io.tidemark.protocol.admin.MarkSource;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,17 +22,17 @@ class LeadCommandTest {
     @Test
     void designatedLeadMovesItsProductUntilItExpires() {
         market.cluster.runFor(TestExchange.QUIESCENCE_DELAY);
-        assertThat(listLeads()).containsExactly(new LeadInfo("P", "NEXT", false, false, 20));
+        assertThat(listLeads()).containsExactly(new LeadInfo("P", "NEXT", false, false, 20, MarkSource.TRADES, false));
 
         market.completeCommand(new Command.SetLead("BACK"));
         market.openLots("BACK", 20, "93");
 
-        assertThat(listLeads()).containsExactly(new LeadInfo("P", "BACK", true, false, 20));
+        assertThat(listLeads()).containsExactly(new LeadInfo("P", "BACK", true, false, 20, MarkSource.TRADES, false));
         market.assertMarks("93", "93", "93");
 
         market.completeCommand(new Command.Settle(
                 null, List.of(), null, true, List.of(new Command.Expiry("BACK", Prices.parse("93")))));
-        assertThat(listLeads()).containsExactly(new LeadInfo("P", "NEXT", false, false, 20));
+        assertThat(listLeads()).containsExactly(new LeadInfo("P", "NEXT", false, false, 20, MarkSource.TRADES, false));
         assertThat(market.exchange.executeCommand(new Command.SetLead("BACK")).detail())
                 .isEqualTo("contract 'BACK' has expired");
     }
@@ -66,7 +67,7 @@ class LeadCommandTest {
     void listedProductHasItsLeadAndMarkVolume() {
         market.completeCommand(createListing("Q2"));
 
-        assertThat(listLeads()).contains(new LeadInfo("Q", "Q2", true, false, 50));
+        assertThat(listLeads()).contains(new LeadInfo("Q", "Q2", true, false, 50, MarkSource.TRADES, false));
     }
 
     @Test

@@ -118,6 +118,8 @@ public final class AdminJson {
             read(write(new CancelRequest.CancelAll("member", null, null, time)), AdminRequest.class);
             read(write(new CancelRequest.ListAwaitedGateways("member", null)), AdminRequest.class);
             write(List.of(0));
+            read(write(new FeedMarks(1, List.of(new FeedMarks.Mark("contract", 0)))), AdminRequest.class);
+            write(new FeedMarks.Receipt(0, List.of(new FeedMarks.Ignored("contract", "cause")), List.of()));
         }
         if (role == Role.LEDGER) {
             // Every replica of a shard parses commands on its event loop.

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>It checks the user's permission and {@link #isServedBy}.
- *   <li>For a {@link LedgerRequest.Submit} or a {@link CancelRequest.CancelAll} only, it appends a command to the log.
+ *   <li>For a {@link LedgerRequest.Submit}, a {@link CancelRequest.CancelAll} or {@link FeedMarks} only, it appends a command to the log.
  *   <li>It waits for a read barrier, then calls {@link #readResult} on the event-loop thread. Results are immutable, so
  *       any thread may encode them.
  * </ol>
@@ -31,6 +31,7 @@ public sealed interface AdminRequest<R>
                 CancelRequest,
                 GatewayQuery,
                 UsageQuery,
+                FeedMarks,
                 LedgerRequest {
     boolean isServedBy(Role role);
 

@@ -45,6 +45,8 @@ public sealed interface Command {
     /** Sets the full-size lots that trades or quotes need to move the product's marks. */
     record SetMarkVolume(String product, long lots) implements Command {}
 
+    record SetMarkSource(String product, MarkSource source) implements Command {}
+
     /**
      * Confirms the published marks for withdrawals, as an operator's mark does, without moving them.
      *

@@ -84,7 +84,14 @@ public record ExchangeInfo(
      * @param designated whether an operator has chosen the lead
      * @param idle whether the product's other contracts keep trading while the lead has no trade and no two-sided quote
      */
-    public record LeadInfo(String product, String lead, boolean designated, boolean idle, long markVolume) {}
+    public record LeadInfo(
+            String product,
+            String lead,
+            boolean designated,
+            boolean idle,
+            long markVolume,
+            MarkSource markSource,
+            boolean staleFeed) {}
 
     /** A row of {@code spreads.csv}. The spread with {@code priority} 1 applies first. */
     public record SpreadInfo(

@@ -52,6 +52,12 @@ public interface GroupView {
         /** Returns the log commands for {@code request}. */
         List<byte[]> encodeCancelAll(CancelRequest.CancelAll request);
 
+        /** Returns the log command for {@code batch}, or none if no row concerns this engine. */
+        List<byte[]> encodeFeedMarks(FeedMarks batch);
+
+        /** Follows the commit of that command. */
+        FeedMarks.Receipt describeFeedMarks(FeedMarks batch);
+
         /** Returns the result of a {@link CancelRequest}. */
         List<Integer> listAwaitedGateways(String member, @Nullable String account);
     }

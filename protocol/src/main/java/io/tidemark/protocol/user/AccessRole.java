@@ -10,7 +10,9 @@ public enum AccessRole {
     MEMBER,
     TRADER,
     RISK,
-    VIEWER;
+    VIEWER,
+    /** Sends {@code FeedMarks}, and reads only what every user may. */
+    PRICE_FEED;
 
     /** Returns whether a user of this role belongs to a member, and not to the exchange. */
     public boolean hasMember() {
@@ -21,7 +23,7 @@ public enum AccessRole {
     public UserRole getWireRole() {
         return switch (this) {
             case OPERATOR -> UserRole.OPERATOR;
-            case READ_ONLY -> UserRole.READ_ONLY;
+            case READ_ONLY, PRICE_FEED -> UserRole.READ_ONLY;
             case MEMBER, TRADER, RISK, VIEWER -> UserRole.MEMBER;
         };
     }

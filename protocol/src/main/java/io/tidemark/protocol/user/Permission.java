@@ -19,7 +19,7 @@ public enum Permission {
     /** Contracts, addresses and the user's own record. */
     READ_MARKET(AccessRole.values()),
     /** Orders, positions, fills and events, of the user's accounts. */
-    READ_ACCOUNTS(AccessRole.values()),
+    READ_ACCOUNTS(OPERATOR, READ_ONLY, MEMBER, TRADER, RISK, VIEWER),
     /** Funds, transfers and statements. They cover all accounts, so a user with a list of accounts lacks this permission. */
     READ_FUNDS(OPERATOR, READ_ONLY, MEMBER, TRADER, RISK, VIEWER),
     /** Users, account limits, kill switches and the history of commands. */
@@ -32,6 +32,8 @@ public enum Permission {
     CANCEL_ALL(OPERATOR, MEMBER, TRADER, RISK),
     /** The commands that concern one member's users and controls. */
     MANAGE_MEMBER(OPERATOR, RISK),
+    /** The batches of an outside price feed. */
+    SEND_FEED(OPERATOR, AccessRole.PRICE_FEED),
     /** All other commands, transfers, marks and handovers. */
     OPERATE(OPERATOR);
 

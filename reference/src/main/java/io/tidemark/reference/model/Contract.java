@@ -52,8 +52,12 @@ public record Contract(
 
     /** Returns whether {@code price} is on the tick and within {@link Bounds#MAX_MARK_FACTOR} of the daily limits. */
     public boolean isValidMark(long price) {
+        return isWithinMarkRange(price) && isOnTick(price);
+    }
+
+    public boolean isWithinMarkRange(long price) {
         long maxPrice = Math.abs(getMarketFreezePrice()) * Bounds.MAX_MARK_FACTOR;
-        return price >= -maxPrice && price <= maxPrice && isOnTick(price);
+        return price >= -maxPrice && price <= maxPrice;
     }
 
     /** Returns the price at which a market order freezes: the daily limit that is larger in absolute value. */

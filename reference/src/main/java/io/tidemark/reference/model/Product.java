@@ -9,6 +9,7 @@ package io.tidemark.reference.model;
  * @param maxOrderQuantity the largest quantity of one order, in lots
  * @param lead the name of the contract that the operator has designated as the lead, or {@link #NO_LEAD}
  * @param markVolume the full-size lots that a trade or a quote needs to move a mark
+ * @param hasFeed whether only an outside feed moves its marks. Only a command sets this
  */
 public record Product(
         String name,
@@ -18,7 +19,8 @@ public record Product(
         long groupLimit,
         long maxOrderQuantity,
         String lead,
-        long markVolume) {
+        long markVolume,
+        boolean hasFeed) {
     public static final String NO_LEAD = "";
     public static final long DEFAULT_MARK_VOLUME = 20;
 
@@ -30,6 +32,28 @@ public record Product(
         Bounds.checkPositionLimit("group_limit", groupLimit);
         Bounds.checkRange("max_order_quantity", maxOrderQuantity, 1, Bounds.MAX_ORDER_QUANTITY);
         Bounds.checkRange("mark_volume", markVolume, 1, Bounds.MAX_MARK_VOLUME);
+    }
+
+    /** Creates a product whose marks follow its trades. */
+    public Product(
+            String name,
+            long marginRate,
+            long calendarChargeCents,
+            long memberLimit,
+            long groupLimit,
+            long maxOrderQuantity,
+            String lead,
+            long markVolume) {
+        this(
+                name,
+                marginRate,
+                calendarChargeCents,
+                memberLimit,
+                groupLimit,
+                maxOrderQuantity,
+                lead,
+                markVolume,
+                /* hasFeed= */ false);
     }
 
     /** Creates a product with the default lead and mark volume. */
@@ -57,31 +81,70 @@ public record Product(
 
     public Product withMarginRate(long rate) {
         return new Product(
-                name, rate, calendarChargeCents, memberLimit, groupLimit, maxOrderQuantity, lead, markVolume);
+                name, rate, calendarChargeCents, memberLimit, groupLimit, maxOrderQuantity, lead, markVolume, hasFeed);
     }
 
     public Product withCalendarCharge(long cents) {
-        return new Product(name, marginRate, cents, memberLimit, groupLimit, maxOrderQuantity, lead, markVolume);
+        return new Product(
+                name, marginRate, cents, memberLimit, groupLimit, maxOrderQuantity, lead, markVolume, hasFeed);
     }
 
     public Product withDefaultLimit(LimitScope scope, long limit) {
         return scope == LimitScope.MEMBER
                 ? new Product(
-                        name, marginRate, calendarChargeCents, limit, groupLimit, maxOrderQuantity, lead, markVolume)
+                        name,
+                        marginRate,
+                        calendarChargeCents,
+                        limit,
+                        groupLimit,
+                        maxOrderQuantity,
+                        lead,
+                        markVolume,
+                        hasFeed)
                 : new Product(
-                        name, marginRate, calendarChargeCents, memberLimit, limit, maxOrderQuantity, lead, markVolume);
+                        name,
+                        marginRate,
+                        calendarChargeCents,
+                        memberLimit,
+                        limit,
+                        maxOrderQuantity,
+                        lead,
+                        markVolume,
+                        hasFeed);
     }
 
     public Product withMaxOrderQuantity(long quantity) {
-        return new Product(name, marginRate, calendarChargeCents, memberLimit, groupLimit, quantity, lead, markVolume);
+        return new Product(
+                name, marginRate, calendarChargeCents, memberLimit, groupLimit, quantity, lead, markVolume, hasFeed);
     }
 
     public Product withMarkTerms(String leadName, long volume) {
         return new Product(
-                name, marginRate, calendarChargeCents, memberLimit, groupLimit, maxOrderQuantity, leadName, volume);
+                name,
+                marginRate,
+                calendarChargeCents,
+                memberLimit,
+                groupLimit,
+                maxOrderQuantity,
+                leadName,
+                volume,
+                hasFeed);
+    }
+
+    public Product withFeed(boolean isEnabled) {
+        return new Product(
+                name,
+                marginRate,
+                calendarChargeCents,
+                memberLimit,
+                groupLimit,
+                maxOrderQuantity,
+                lead,
+                markVolume,
+                isEnabled);
     }
 
     public boolean hasDefaultMarkTerms() {
-        return lead.equals(NO_LEAD) && markVolume == DEFAULT_MARK_VOLUME;
+        return lead.equals(NO_LEAD) && markVolume == DEFAULT_MARK_VOLUME && !hasFeed;
     }
 }

@@ -140,6 +140,10 @@ public final class SimulatedNode<S extends StateMachine> {
         busyUntilNs = Math.max(busyUntilNs, scheduler.nanoTime()) + durationNs;
     }
 
+    public long getWallTimeUs() {
+        return process.getWallTimeUs();
+    }
+
     /** Moves the monotonic clock forward, and the wall clock in either direction. */
     public void shiftClocks(long monotonicShiftNs, long wallShiftUs) {
         process.shiftClocks(monotonicShiftNs, wallShiftUs);

@@ -102,6 +102,10 @@ class SimulatedProcess {
         }
     }
 
+    final long getWallTimeUs() {
+        return scheduler.nanoTime() / 1000 + wallClockOffsetUs;
+    }
+
     final void shiftClocks(long monotonicShiftNs, long wallShiftUs) {
         Invariant.check(monotonicShiftNs >= 0, "monotonic clock moves forward", monotonicShiftNs);
         clockOffsetNs += monotonicShiftNs;
@@ -133,7 +137,7 @@ class SimulatedProcess {
     final NodeEnvironment createEnvironment(SimulatedNode<?> node, Network replicaNetwork, WalWriter walWriter) {
         return new NodeEnvironment(
                 () -> scheduler.nanoTime() + clockOffsetNs,
-                () -> scheduler.nanoTime() / 1000 + wallClockOffsetUs,
+                this::getWallTimeUs,
                 replicaNetwork,
                 node.getDisk(),
                 random,

@@ -15,6 +15,7 @@ import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.ArchiveQuery;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.FeedMarks;
 import io.tidemark.protocol.admin.GatewayQuery;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.MemberScoped;
@@ -48,8 +49,9 @@ public final class Authorization {
         Permission permission = switch (templateId) {
             case RequestBatchDecoder.TEMPLATE_ID, TransferDecoder.TEMPLATE_ID -> role == Role.GATEWAY ? TRADE : OPERATE;
             case HandoverRequestDecoder.TEMPLATE_ID -> OPERATE;
-            case OpenSessionDecoder.TEMPLATE_ID, DirectoryRequestDecoder.TEMPLATE_ID -> READ_ACCOUNTS;
-            case HeartbeatDecoder.TEMPLATE_ID, AdminCallDecoder.TEMPLATE_ID -> READ_MARKET;
+            case OpenSessionDecoder.TEMPLATE_ID -> READ_ACCOUNTS;
+            case HeartbeatDecoder.TEMPLATE_ID, DirectoryRequestDecoder.TEMPLATE_ID, AdminCallDecoder.TEMPLATE_ID ->
+                READ_MARKET;
             default ->
                 throw ProtocolViolationException.createUnexpected(
                         "templateId " + templateId + " cannot start a frame after the logon");
@@ -90,6 +92,8 @@ public final class Authorization {
             return query.command() instanceof MemberScoped command
                     ? new Rule(READ_CONTROLS, command.member())
                     : new Rule(READ_EXCHANGE, null);
+        } else if (request instanceof FeedMarks) {
+            return new Rule(Permission.SEND_FEED, null);
         } else if (request instanceof CancelRequest cancel) {
             return new Rule(CANCEL_ALL, cancel.member());
         } else if (request instanceof LedgerRequest.ListAccountLimits query) {

@@ -94,7 +94,7 @@ public final class ApiRouter {
 
     private ConcurrencyLimit selectLimit(HttpCall request, ConcurrencyLimit exchangeLimit) {
         return switch (request.getUser().role()) {
-            case OPERATOR, READ_ONLY -> exchangeLimit;
+            case OPERATOR, READ_ONLY, PRICE_FEED -> exchangeLimit;
             case RISK -> context.riskRequests;
             case MEMBER, TRADER, VIEWER -> context.memberQueries;
         };

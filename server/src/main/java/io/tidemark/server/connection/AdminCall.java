@@ -4,6 +4,8 @@ import io.tidemark.protocol.admin.AdminCodec;
 import io.tidemark.protocol.admin.AdminJson;
 import io.tidemark.protocol.admin.AdminRequest;
 import io.tidemark.protocol.admin.CancelRequest;
+import io.tidemark.protocol.admin.FeedMarks;
+import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LeaderTime;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.base.InvalidInputException;
@@ -78,6 +80,9 @@ record AdminCall(
             if (request instanceof LedgerRequest.Submit submit) {
                 authenticator.createTradeReceipts().checkReceipts(submit);
             }
+            if (request instanceof FeedMarks batch) {
+                return () -> submitFeedMarks(batch);
+            }
             List<byte[]> parts = request instanceof LedgerRequest.Submit submit
                     ? AdminCodec.splitLoggedCommand(AdminCodec.encodeLoggedCommand(
                             identity.getPrimaryUser().getQualifiedName(),
@@ -131,6 +136,14 @@ record AdminCall(
             List<byte[]> commands = createScope().encodeCancelAll(request);
             budget.chargeLoopTime(startNs, clock.nanoTime());
             submitRequest(request, commands);
+        } catch (InvalidInputException e) {
+            sendFailure(e);
+        }
+    }
+
+    private void submitFeedMarks(FeedMarks batch) {
+        try {
+            submitRequest(batch, ((GroupView.EngineView) service.getView()).encodeFeedMarks(batch));
         } catch (InvalidInputException e) {
             sendFailure(e);
         }

@@ -104,7 +104,7 @@ public final class ClientConnection implements FrameHandler, Poller {
                 ? SessionProtocol.MAX_REQUEST_FRAME_LENGTH
                 : switch (authenticated.getIdentity().getPrimaryUser().role()) {
                     case OPERATOR -> MAX_OPERATOR_FRAME_LENGTH;
-                    case READ_ONLY, RISK -> MAX_DESK_FRAME_LENGTH;
+                    case READ_ONLY, RISK, PRICE_FEED -> MAX_DESK_FRAME_LENGTH;
                     case MEMBER, TRADER, VIEWER -> SessionProtocol.MAX_REQUEST_FRAME_LENGTH;
                 };
     }

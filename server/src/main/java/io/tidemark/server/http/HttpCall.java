@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpCall {
     public static final int MAX_BODY_LENGTH = AdminCodec.MAX_REQUEST_LENGTH;
 
-    /** Holds the longest list of a user's accounts. */
+    /** Holds the longest list of a user's accounts, and a batch of marks of every contract. */
     private static final int MAX_RISK_BODY_LENGTH = 1_000_000;
 
     private static final int MAX_OTHER_BODY_LENGTH = 60_000;
@@ -90,7 +90,7 @@ public final class HttpCall {
     public byte[] readBody() throws IOException {
         int maxLength = switch (getUser().role()) {
             case OPERATOR -> MAX_BODY_LENGTH;
-            case RISK -> MAX_RISK_BODY_LENGTH;
+            case RISK, PRICE_FEED -> MAX_RISK_BODY_LENGTH;
             default -> MAX_OTHER_BODY_LENGTH;
         };
         HttpEntity entity = message.getEntity();

@@ -28,9 +28,11 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Who may send each request, command and frame. A type without a row fails the test. */
 class AuthorizationTest {
     private static final Map<String, Set<String>> REQUESTS = TestUsers.parseTable("""
-            all | GetExchange, ListSpreads, GetLeaderTime, ListOrders, ListPositions, ListAccounts, LocateMember
-            all | ListProtections, ListFills, ListAccountProfits, ListSettledPositions
-            all | ListWarnings, ListUsage, PreviewOrder
+            all | GetExchange, ListSpreads, GetLeaderTime
+            operator price_feed | FeedMarks
+            readers | ListOrders, ListPositions, ListAccounts, LocateMember
+            readers | ListProtections, ListFills, ListAccountProfits, ListSettledPositions
+            readers | ListWarnings, ListUsage, PreviewOrder
             operator read_only member trader risk viewer | GetHeldFunds, ListFunds, GetStatement, ListTransfers
             operator member trader limited_trader risk | CancelAll, ListAwaitedGateways
             operator risk | CheckAccountLimits
@@ -41,7 +43,7 @@ class AuthorizationTest {
 
     private static final Map<String, Set<String>> COMMANDS = TestUsers.parseTable("""
             operator risk | AddUser, ChangeUser, SetUserToken, RemoveUser, SetMemberToken, SetMemberKillSwitch, SetAccountLimits
-            operator | SetMark, SetProductMark, SetLead, SetMarkVolume, ConfirmMarks, SetMarginRate, SetPositionLimit
+            operator | SetMark, SetProductMark, SetLead, SetMarkVolume, SetMarkSource, ConfirmMarks, SetMarginRate, SetPositionLimit
             operator | SetMaxOrderQuantity, SetHalt, SetPriceLimits, AddListings, AddMember, AddAccounts, SetKillSwitch
             operator | SetCloseExemption, ReleaseGains, Settle, SetSpread, RemoveSpread, SetCalendarCharge
             operator | Liquidate, EnterTrade, TransferPosition, BustTrade, SetGroup
@@ -52,13 +54,15 @@ class AuthorizationTest {
 
     /** Every other template id is refused. */
     private static final Map<String, Set<String>> GATEWAY_FRAMES = TestUsers.parseTable("""
-            all | Heartbeat, OpenSession, DirectoryRequest, AdminCall
+            all | Heartbeat, DirectoryRequest, AdminCall
+            readers | OpenSession
             member trader limited_trader | RequestBatch, Transfer
             operator | HandoverRequest
             """);
 
     private static final Map<String, Set<String>> OTHER_FRAMES = TestUsers.parseTable("""
-            all | Heartbeat, OpenSession, DirectoryRequest, AdminCall
+            all | Heartbeat, DirectoryRequest, AdminCall
+            readers | OpenSession
             operator | RequestBatch, Transfer, HandoverRequest
             """);
 

@@ -20,24 +20,35 @@ public final class TestUsers {
 
     /** A {@code limited} user has a list of accounts. */
     public static final Map<String, User> USERS_BY_NAME = Map.of(
-            "operator", createUser(null, AccessRole.OPERATOR, null),
-            "read_only", createUser(null, AccessRole.READ_ONLY, null),
-            "member", createUser(MEMBER, AccessRole.MEMBER, null),
-            "trader", createUser(MEMBER, AccessRole.TRADER, null),
-            "limited_trader", createUser(MEMBER, AccessRole.TRADER, new AccountSet(IntStream.of(0))),
-            "risk", createUser(MEMBER, AccessRole.RISK, null),
-            "viewer", createUser(MEMBER, AccessRole.VIEWER, null),
-            "limited_viewer", createUser(MEMBER, AccessRole.VIEWER, new AccountSet(IntStream.of(0))));
+            "operator",
+            createUser(null, AccessRole.OPERATOR, null),
+            "read_only",
+            createUser(null, AccessRole.READ_ONLY, null),
+            "price_feed",
+            createUser(null, AccessRole.PRICE_FEED, null),
+            "member",
+            createUser(MEMBER, AccessRole.MEMBER, null),
+            "trader",
+            createUser(MEMBER, AccessRole.TRADER, null),
+            "limited_trader",
+            createUser(MEMBER, AccessRole.TRADER, new AccountSet(IntStream.of(0))),
+            "risk",
+            createUser(MEMBER, AccessRole.RISK, null),
+            "viewer",
+            createUser(MEMBER, AccessRole.VIEWER, null),
+            "limited_viewer",
+            createUser(MEMBER, AccessRole.VIEWER, new AccountSet(IntStream.of(0))));
 
     private TestUsers() {}
 
-    /** Parses lines of the form {@code USERS | SUBJECT, SUBJECT}, and returns the users by subject. {@code all} stands for every user. */
+    /** Parses lines of the form {@code USERS | SUBJECT, SUBJECT}, and returns the users by subject. {@code all} stands for every user, and {@code readers} for all but the price feed. */
     public static Map<String, Set<String>> parseTable(String table) {
         Map<String, Set<String>> usersBySubject = new TreeMap<>();
         table.lines().forEach(line -> {
             String[] cells = line.split("\\|", 2);
             Set<String> users = switch (cells[0].strip()) {
                 case "all" -> USERS_BY_NAME.keySet();
+                case "readers" -> selectNames(user -> user.role() != AccessRole.PRICE_FEED);
                 case "nobody" -> Set.of();
                 default -> Set.of(cells[0].strip().split(" ", 0));
             };

@@ -40,10 +40,10 @@ class RouteAuthorizationTest {
 
     private static final Map<String, Set<String>> ROUTES = TestUsers.parseTable("""
             all | GET /openapi.yaml, GET /user, GET /exchange, GET /spreads
-            all | GET /members/{member}/accounts, GET /members/{member}/orders, GET /members/{member}/positions
-            all | GET /members/{member}/fills/{day}, GET /members/{member}/account-profits/{day}
-            all | GET /members/{member}/settled-positions/{day}, GET /members/{member}/order-history
-            all | GET /members/{member}/warnings, GET /members/{member}/usage, GET /members/{member}/order-preview
+            readers | GET /members/{member}/accounts, GET /members/{member}/orders, GET /members/{member}/positions
+            readers | GET /members/{member}/fills/{day}, GET /members/{member}/account-profits/{day}
+            readers | GET /members/{member}/settled-positions/{day}, GET /members/{member}/order-history
+            readers | GET /members/{member}/warnings, GET /members/{member}/usage, GET /members/{member}/order-preview
             operator read_only | GET /warnings
             operator read_only member trader risk viewer | GET /members/{member}, GET /members/{member}/statements/{day}
             operator read_only member trader risk viewer | GET /members/{member}/transfers/{day}
@@ -62,6 +62,8 @@ class RouteAuthorizationTest {
             operator risk | PUT /kill-switches/{scope}/{id}, GET /ledger-time
             operator read_only | GET /members, GET /users, GET /statements/{day}, GET /limits, GET /leads
             operator read_only | GET /overview/members, GET /overview/gateways, GET /overview/nodes
+            operator price_feed | POST /feed-marks
+            operator | PUT /products/{product}/mark-source
             operator | POST /users, PUT /users/{user}, DELETE /users/{user}, PUT /users/{user}/token
             operator | POST /members, POST /accounts, POST /members/{member}/deposits, POST /members/{member}/withdrawals
             operator | PUT /members/{member}/close-exemption, POST /members/{member}/gain-releases

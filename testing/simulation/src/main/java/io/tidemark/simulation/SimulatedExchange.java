@@ -13,6 +13,7 @@ import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.admin.CancelRequest;
 import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.FeedMarks;
 import io.tidemark.protocol.admin.LedgerFunds;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
@@ -191,6 +192,19 @@ public final class SimulatedExchange {
                 leader.wakeUp();
             }
         });
+    }
+
+    /** Submits the batch once to each engine that has a leader, with the time on that leader's clock less {@code age}. */
+    public void sendFeedMarks(List<FeedMarks.Mark> marks, Duration age) {
+        layout.listGroups(Role.ENGINE)
+                .forEach(group -> cluster.findLeader(group).ifPresent(leader -> {
+                    var batch = new FeedMarks(leader.getWallTimeUs() - age.toNanos() / 1_000, marks);
+                    getEngine(layout.getIndexInRole(group))
+                            .encodeFeedMarks(batch)
+                            .forEach(command ->
+                                    leader.getReplica().submit(new UnsafeBuffer(command), 0, command.length));
+                    leader.wakeUp();
+                }));
     }
 
     /** Sends {@code request}, runs until it is answered, and returns {@link Call#getReason}. */

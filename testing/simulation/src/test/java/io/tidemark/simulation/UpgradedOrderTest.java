@@ -130,9 +130,10 @@ class UpgradedOrderTest {
     private static void confirmMarks(Gateway gateway) {
         gateway.beginEntry(1, 0);
         gateway.endEntry();
-        byte[] response = Messages.encode(
-                new PollAgesEncoder(),
-                ages -> ages.enginesCount(1).next().ageNs(0).engine(0));
+        byte[] response = Messages.encode(new PollAgesEncoder(), ages -> {
+            ages.enginesCount(1).next().ageNs(0).engine(0);
+            ages.feedsCount(0);
+        });
         gateway.beginEntry(1, 0);
         gateway.onMessage(LAYOUT.getEngineGroup(0), new UnsafeBuffer(response), 0, response.length);
         gateway.endEntry();

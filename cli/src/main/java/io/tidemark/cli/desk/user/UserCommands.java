@@ -37,7 +37,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The commands that add, list, change and remove users. */
 public final class UserCommands {
-    private static final String ROLES = "trader, risk or viewer. Without a member: operator or read_only.";
+    private static final String ROLES = "trader, risk or viewer. Without a member: operator, read_only or price_feed.";
 
     private UserCommands() {}
 
@@ -246,8 +246,8 @@ public final class UserCommands {
         return Stream.of(AccessRole.values())
                 .filter(role -> role != AccessRole.MEMBER && Codes.getCode(role).equals(text))
                 .findAny()
-                .orElseThrow(() -> new InvalidInputException(
-                        "--role " + Decimals.quote(text) + " must be trader, risk, viewer, operator or read_only"));
+                .orElseThrow(() -> new InvalidInputException("--role " + Decimals.quote(text)
+                        + " must be trader, risk, viewer, operator, read_only or price_feed"));
     }
 
     /** Keeps empty names, so that an empty argument is refused and never stands for all accounts. */

@@ -4,6 +4,7 @@ import io.tidemark.protocol.admin.Principal;
 import io.tidemark.protocol.user.AccessRole;
 import io.tidemark.protocol.user.AccountScope;
 import io.tidemark.protocol.user.AccountSet;
+import io.tidemark.protocol.user.Permission;
 import io.tidemark.protocol.user.User;
 import io.tidemark.protocol.wire.UserRole;
 import java.util.BitSet;
@@ -83,7 +84,7 @@ public final class Identity implements AccountScope {
 
     @Override
     public boolean includesMember(int member) {
-        return members.isEmpty() || members.get(member);
+        return members.isEmpty() ? Permission.READ_ACCOUNTS.isGrantedTo(primaryUser) : members.get(member);
     }
 
     @Override

@@ -39,6 +39,7 @@ final class RandomCluster {
 
     final SimulatedExchange exchange;
     final RandomWorkload workload;
+    final FeedWorkload feedWorkload;
     final List<Call> calls = new ArrayList<>();
 
     private final SplittableRandom random;
@@ -63,6 +64,7 @@ final class RandomCluster {
         listingWorkload = new ListingWorkload(this);
         correctionWorkload = new CorrectionWorkload(this);
         limitWorkload = new LimitWorkload(this);
+        feedWorkload = new FeedWorkload(this);
         // The seed's bits decide, so that the other draws stay the same.
         for (int gateway = 0; gateway < exchange.getLayout().gatewayCount(); gateway++) {
             if ((exchange.getConfig().seed() >>> (Byte.SIZE + gateway) & 1) != 0) {
@@ -97,12 +99,14 @@ final class RandomCluster {
         listingWorkload.scheduleCommands(durationNs);
         correctionWorkload.scheduleCommands(durationNs);
         limitWorkload.scheduleCommands(durationNs);
+        feedWorkload.scheduleBatches(durationNs);
     }
 
     /** Runs the final checks. All faults must have ended. */
     void verifyRecovery() {
         correctionWorkload.stopCommands();
         limitWorkload.stopCommands();
+        feedWorkload.endFeed();
         listingWorkload.resumeTrading();
         addCount("archive files", new ArchiveCheck(exchange, calls).verifyArchives());
         exchange.waitUntilQuiescent();
@@ -133,6 +137,7 @@ final class RandomCluster {
         calls.add(call);
         changeCheck.onRequest(call);
         liveOrderCheck.onRequest(call);
+        feedWorkload.onRequest(call);
         return call;
     }
 

@@ -29,6 +29,7 @@ final class ShortFaultRun {
         this.random = random;
         cluster = new RandomCluster(random, trace, counts);
         exchange = cluster.exchange;
+        cluster.feedWorkload.enableAtRandom();
 
         if (random.nextBoolean()) {
             cluster.workload.enableOperatorCommands();

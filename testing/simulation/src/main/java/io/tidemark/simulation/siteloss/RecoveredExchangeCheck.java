@@ -6,6 +6,7 @@ import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.MarkSource;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
@@ -13,6 +14,7 @@ import io.tidemark.recovery.checkpoint.Checkpoint;
 import io.tidemark.recovery.checkpoint.LostFill;
 import io.tidemark.recovery.checkpoint.LostInterval;
 import io.tidemark.recovery.checkpoint.RecoveryEntry;
+import io.tidemark.reference.model.Product;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -175,6 +177,9 @@ final class RecoveredExchangeCheck {
     private void resumeTrading() {
         List<Command> commands = new ArrayList<>(RecoveryCheck.listLimitRemovals(exchange));
         commands.add(new Command.SetHalt(null, false));
+        exchange.getReferenceData().getProducts().stream()
+                .filter(Product::hasFeed)
+                .forEach(product -> commands.add(new Command.SetMarkSource(product.name(), MarkSource.TRADES)));
         exchange.getReferenceData()
                 .getProducts()
                 .forEach(product -> commands.add(new Command.SetHalt(product.name(), false)));

@@ -36,6 +36,7 @@ public final class EngineImporter {
         getField(engine, "earlyMarks", EarlyMessages.class).writeSnapshot(output);
         // DeferredMarks: none.
         output.writeInt(0);
+        output.writeInt(/* outsideFeeds */ 0);
         getField(engine, "reporter", Reporter.class).writeSnapshot(output);
         getField(engine, "pacer", StepPacer.class).writeSnapshot(output);
         getField(engine, "selected", SelectedOrders.class).scan.writeSnapshot(output);

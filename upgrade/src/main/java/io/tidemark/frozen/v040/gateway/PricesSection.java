@@ -27,6 +27,7 @@ final class PricesSection {
         for (int index = 0; index < engineCount + engineCount * engineCount; index++) {
             output.writeLong(STALE_TIME_NS);
         }
+        output.writeInt(/* feedTimesNs */ 0);
     }
 
     static void writeContracts(Contracts contracts, DataOutput output) throws IOException {

@@ -109,6 +109,7 @@ final class MarkSections {
         writeRepeated(output, engineCount, NO_PROBE);
         // The times of the answered probes, and those of the polls.
         writeRepeated(output, engineCount + engineCount * engineCount, shard.getNowNs() - MAX_AGE_NS);
+        output.writeInt(/* feedTimesNs */ 0);
         Snapshots.writeBits(
                 output, getField(ledger, "feedMonitor", FeedMonitor.class).getStaleEngines());
         Snapshots.writeBits(output, /* staleContracts */ new BitSet());
