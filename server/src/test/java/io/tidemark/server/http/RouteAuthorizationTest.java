@@ -54,7 +54,7 @@ class RouteAuthorizationTest {
             operator risk | POST /members/{member}/account-limits, POST /members/{member}/account-limits/dry-run
             operator read_only | GET /account-limits
             operator | POST /account-limits, POST /account-limits/dry-run
-            all | GET /members/{member}/protections
+            readers | GET /members/{member}/protections
             operator read_only | GET /protections
             operator | PUT /products/{product}/price-band, PUT /products/{product}/max-order-value, PUT /members/{member}/rate-limit
             operator | DELETE /products/{product}/price-band, DELETE /products/{product}/max-order-value, DELETE /members/{member}/rate-limit

@@ -459,7 +459,8 @@ class RiskDeskApiTest {
                 method.equals("DELETE") ? List.of(path.endsWith("/rate-limit") ? 200 : 422) : List.of(200, 400, 404);
         boolean isAllowed = false;
         for (UserRole role : List.of(UserRole.MEMBER, UserRole.READ_ONLY, UserRole.OPERATOR)) {
-            isAllowed |= Codes.getCode(role).equals(leastRole.replace("risk", "read_only"));
+            isAllowed |= Codes.getCode(role)
+                    .equals(leastRole.replace("risk", "read_only").replace("price_feed", "operator"));
             boolean isReadOnlyChange =
                     role == UserRole.READ_ONLY && (!method.equals("GET") || path.equals("/ledger-time"));
             ApiTestClient client = ApiTestClient.create(cluster, nodes.get(4), role);
