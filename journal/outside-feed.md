@@ -16,3 +16,6 @@ The options were compared on paper.
 | The age | From the batch's own time | From its arrival: a feed that replays a backlog would look current |
 
 The cost is that a stopped feed stops the product's closes too, until it resumes or an operator sets the source to `trades`.
+
+With `--preset tidemark` and no orders, on a shared machine, 39 batches of all 256 contracts took a median of 8 ms (at most 13 ms),
+and setting the source of each of the 64 products 136 ms (at most 627 ms).

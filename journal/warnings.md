@@ -33,3 +33,14 @@ The group that denies credit knows the use, and adds it to its denial. The event
 use, so it has no new bytes. A gateway that rejects by itself has no use to state.
 
 The cost on the order path was not measured.
+
+## Times at full size
+
+With `--preset tidemark` and no orders, on a shared machine; 10 HTTP requests each. M1 has 14,894 accounts.
+
+| Query | Median | Maximum |
+|---|---|---|
+| All members' warnings | 22 ms | 174 ms |
+| M1's warnings | 21 ms | 39 ms |
+| M1's usage (51,700 rows, 6 MB; `desk usage` takes 1.7 s) | 227 ms | 324 ms |
+| A preview of an order of M1 | 14 ms | 60 ms |
