@@ -35,3 +35,29 @@ The mean of a role at full size, 3 s after the open, from `benchmarks/run state-
 
 The accounts are 3.05 MB of each, so the positions gained 5.1 MB at a shard. Writing to memory took 9 to 13, 6 to 11 and 32 to 46 ms of CPU time
 before, and 11, 4 to 7 and 31 to 36 ms after, which is within the noise. The accounts were copied in bulk, so the gain is in the disk and the network.
+
+## A context for each term
+
+**Problem.** [The disk stalled](disk-stalls.md) in every run of 60 s. A real run logged 243 bytes an order at each replica, in 9.8 messages:
+
+| Part | Gateway | Engine | Shard |
+|---|---|---|---|
+| Messages, of which about 5 bytes each are SBE's header and the frame's length | 84 | 83 | 7 |
+| Headers of request batches | 16 | | |
+| Headers of channel records, and acknowledgements | 10 | 12 | |
+| Headers of entries and log records | 19 | 10 | 1 |
+
+| Option | Bytes an order | Verdict |
+|---|---|---|
+| Acknowledgements only for 4 KiB | No measurable change | They are 1% |
+| Channel packets at most every millisecond | 3% fewer | Slower cancels |
+| Three entries in flight instead of six | 6% fewer, at the same latency | **Four** |
+| XOR with the previous message of the type in the same entry | 15% fewer, computed from the logs | An entry has only 20 messages of 7 types |
+| Deflate of 2 MiB of a segment | 41% fewer | A segment would lose its offsets, which the write-ahead log and every reader use |
+| **A context that lasts for the term** | 207 to 139 in `state-machines`, without the records' headers | Chosen |
+
+The context has the latest message of 32 types and each channel's position (`PackingContext`). A leader's first entry clears it, and a snapshot holds it.
+**An entry can no longer be read without its predecessors or a snapshot.** Every reader already replayed from one. The disk's writes fell from 495 to 350 MB/s.
+The CPU time was within the noise of a shared machine; in a cluster the followers' applies took 6.6 cores against 6.2, with other features added meanwhile.
+
+*Wrong guess:* the XOR of bodies matters. It saves little beside a client's id; the gain is in the headers.
