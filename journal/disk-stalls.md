@@ -5,7 +5,7 @@ All runs had 300,000 orders/s on a virtual 32-core AMD EPYC. A temporary build l
 
 ## The host's disk
 
-In six runs of six, 3 to 25 consecutive seconds had 200 syncs each of 5 to 50 ms, from 32 to 49 s into the tape. A C program with three logs and three segment writers reproduced that:
+In all four traced runs of 60 s, 3 to 25 consecutive seconds had 200 syncs each of 5 to 50 ms, from 32 to 49 s into the tape. A C program with three logs and three segment writers reproduced that:
 
 | New bytes in segments, MB/s | Stalls |
 |---|---|
@@ -15,7 +15,7 @@ In six runs of six, 3 to 25 consecutive seconds had 200 syncs each of 5 to 50 ms
 | 165; 135 | None in 80 s; none in 110 s |
 
 The likely cause is the host's write-back of its page cache, every 30 s; it cannot be seen from the guest. Pausing the segment writers for half of each second did not spare the logs.
-The cluster wrote about 240 MB/s of new bytes. With [a third fewer](entry-packing.md#a-context-for-each-term), three runs of three on one host had no stall. That host did not run the old format, so the evidence is the contrast with the earlier six.
+The cluster wrote about 240 MB/s of new bytes. With [a third fewer](entry-packing.md#a-context-for-each-term), three runs of three on one host had no stall. That host did not run the old format, so the evidence is the contrast with the earlier four.
 
 *Wrong guess, for an hour:* a second run at 225 MB/s without an early stall showed that the rate does not matter.
 

@@ -106,7 +106,7 @@ final class RecordPacker {
 
     /** Returns the slot of this type, else an empty one, else one to replace. */
     private int selectSlot(int length, long firstWord) {
-        int slot = (int) ((firstWord + length) * HASH_MULTIPLIER >>> Integer.SIZE) & (PackingContext.SLOT_COUNT - 1);
+        int slot = (int) (((firstWord + length) * HASH_MULTIPLIER) >>> Integer.SIZE) & (PackingContext.SLOT_COUNT - 1);
         for (int remainingCount = PackingContext.SLOT_COUNT;
                 remainingCount > 0 && !holdsType(slot, length, firstWord) && context.getLength(slot) != 0;
                 remainingCount--) {
