@@ -10,9 +10,11 @@ import org.agrona.DirectBuffer;
 
 /** Restores the records of a log's consecutive entries, of any release. */
 final class RecordUnpacker {
+    private static final int INITIAL_RECORDS_CAPACITY = 16 << 10;
+
     final PackingContext context = new PackingContext();
 
-    private final HeapBuffer records = new HeapBuffer(new byte[0]);
+    private final HeapBuffer records = new HeapBuffer(new byte[INITIAL_RECORDS_CAPACITY]);
     private int sourceOffset;
     private int recordOffset;
     private int recordsLength;

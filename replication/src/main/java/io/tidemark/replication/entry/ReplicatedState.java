@@ -32,8 +32,6 @@ public final class ReplicatedState<S extends StateMachine> {
         void writeSnapshot(DataOutput output) throws IOException;
     }
 
-    private static final int INITIAL_RECORDS_CAPACITY = 16 << 10;
-
     private final RecordUnpacker unpacker = new RecordUnpacker();
     private final InputCursor preview = new InputCursor();
     private final ChannelState channels;
