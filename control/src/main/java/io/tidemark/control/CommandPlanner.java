@@ -126,6 +126,11 @@ public final class CommandPlanner {
         return planUpdates(List.of(update));
     }
 
+    /** Plans the last step of a valid {@code MoveCommand}. */
+    public ChangePlan planMove(List<ReferenceUpdate.SetAccountGateway> updates) {
+        return planUpdates(updates);
+    }
+
     private ChangePlan planRegrouping(Command.SetGroup command) {
         ReferenceData data = settings.getReferenceData();
         int account = data.requireAccount(command.account());
@@ -194,6 +199,7 @@ public final class CommandPlanner {
                         || update instanceof ReferenceUpdate.AddAccount
                         || update.isListing()
                         || update instanceof ReferenceUpdate.HedgeUpdate
+                        || update instanceof ReferenceUpdate.SetAccountGateway
                         || update instanceof ReferenceUpdate.RegroupingUpdate);
         return new ChangePlan(
                 isOrdered ? ChangePlan.Kind.REFERENCE : ChangePlan.Kind.SETTING, messages, listOrderedStages());

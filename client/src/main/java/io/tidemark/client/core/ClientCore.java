@@ -132,6 +132,11 @@ public final class ClientCore implements Closeable {
         return isSessionOpen(group) && getSession(group).getTracker().isLeaderResponsive();
     }
 
+    /** Asks the leader of {@code group} for its directory, which {@link CoreListener#onDirectory} receives. */
+    public void requestDirectory(int group) {
+        getSession(group).getTracker().requestDirectory();
+    }
+
     /** Returns whether the session with {@code group} may have changed since the latest {@link #flush}. */
     public boolean isGroupActive(int group) {
         return activeGroups.get(group);

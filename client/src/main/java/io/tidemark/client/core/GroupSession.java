@@ -10,6 +10,7 @@ import io.tidemark.protocol.wire.AccountSnapshotDecoder;
 import io.tidemark.protocol.wire.AdminReplyDecoder;
 import io.tidemark.protocol.wire.AdminStatus;
 import io.tidemark.protocol.wire.EventBatchDecoder;
+import io.tidemark.protocol.wire.MoveNoticeDecoder;
 import io.tidemark.protocol.wire.OpenSessionEncoder;
 import io.tidemark.protocol.wire.OrderWindowDecoder;
 import io.tidemark.protocol.wire.RequestResultDecoder;
@@ -260,8 +261,14 @@ final class GroupSession implements LeaderTracker.Listener {
         long nextPosition = Messages.wrapDecoder(eventBatch, buffer, offset).nextPosition();
         int eventOffset = offset + Messages.getFixedLength(buffer, offset);
         for (; eventOffset < offset + length; eventOffset += Messages.getFixedLength(buffer, eventOffset)) {
-            long requestId = Messages.wrapDecoder(event, buffer, eventOffset).requestId();
-            listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+            int templateId = Messages.getTemplateId(buffer, eventOffset);
+            if (templateId == AccountEventDecoder.TEMPLATE_ID) {
+                long requestId =
+                        Messages.wrapDecoder(event, buffer, eventOffset).requestId();
+                listener.onEvent(group, requests.markAnswered(requestId) ? requestId : CoreListener.NO_REQUEST, event);
+            } else if (templateId == MoveNoticeDecoder.TEMPLATE_ID) {
+                listener.onMoveNotice(group, Messages.wrapDecoder(new MoveNoticeDecoder(), buffer, eventOffset));
+            }
         }
         if (nextPosition > eventPosition) {
             advancePosition(nextPosition);
