@@ -43,6 +43,9 @@ import org.jspecify.annotations.Nullable;
  * {@code ClOrdID}s are functions of the log, so to a client a failover is an ordinary reconnect.
  */
 public final class FixAcceptor {
+    /** No gateway sustains more FIX requests. The ids that a recovery skips then fit the range of a move for a backup of up to 200 days. */
+    private static final long MIN_MEAN_REQUEST_INTERVAL_US = 16;
+
     // An entry applies this many messages that waited behind a gap, and more for each input, so that a busy client
     // catches up.
     private static final int WAITING_MESSAGES_PER_ENTRY = 256;
@@ -198,6 +201,12 @@ public final class FixAcceptor {
     /** Continues below {@code lastUsedId}, because an account has arrived whose earlier orders have ids down to that. */
     public void skipRequestIds(long lastUsedId) {
         orderRequests.skipRequestIds(lastUsedId);
+    }
+
+    /** Skips the ids that this gateway may have issued in the {@code skippedCount} microseconds that a recovery has lost. */
+    public void onRecovery(long skippedCount) {
+        orderRequests.skipRequestIds(orderRequests.getLastRequestId() - skippedCount / MIN_MEAN_REQUEST_INTERVAL_US);
+        reports.skipLocalIds(skippedCount);
     }
 
     public void onDayClosed() {

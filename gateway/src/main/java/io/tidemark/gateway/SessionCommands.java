@@ -49,7 +49,8 @@ final class SessionCommands {
                 long skippedCount =
                         wrapDecoder(new BeginRecoveryDecoder(), buffer, offset).skippedNumberCount();
                 core.counters.eventCount += skippedCount;
-                core.accounts.getAccounts().forEach(account -> account.lastSequence += skippedCount);
+                core.accounts.skipSequences(skippedCount);
+                path.fixAcceptor.onRecovery(skippedCount);
                 moves.onRecovery(skippedCount);
             }
             case AdmissionVerdictDecoder.TEMPLATE_ID -> path.shedder.onVerdict(wrapDecoder(verdict, buffer, offset));

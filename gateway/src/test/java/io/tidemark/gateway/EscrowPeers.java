@@ -12,6 +12,7 @@ import io.tidemark.protocol.Messages;
 import io.tidemark.protocol.Money;
 import io.tidemark.protocol.Role;
 import io.tidemark.protocol.base.MessageSink;
+import io.tidemark.protocol.wire.AccountReleasedDecoder;
 import io.tidemark.protocol.wire.ChangeAckDecoder;
 import io.tidemark.protocol.wire.EngineStatusDecoder;
 import io.tidemark.protocol.wire.Flag;
@@ -182,6 +183,7 @@ public final class EscrowPeers {
         } else if (templateId == PositionConfirmationDecoder.TEMPLATE_ID) {
             applyConfirmation(Messages.wrapDecoder(new PositionConfirmationDecoder(), envelope.message(), 0), nowNs);
         } else if (templateId != ChangeAckDecoder.TEMPLATE_ID
+                && templateId != AccountReleasedDecoder.TEMPLATE_ID
                 && templateId != FrozenReportDecoder.TEMPLATE_ID
                 && templateId != SpreadCountDecoder.TEMPLATE_ID
                 && templateId != MarginTermsAckDecoder.TEMPLATE_ID

@@ -97,6 +97,7 @@ public abstract class GatewayFixture {
     public final GatewayReader view;
     public long clientId = CLIENT_ID;
     public long nowNs;
+    long skippedSequenceCount;
 
     private final Set<Long> unansweredRequestIds = new HashSet<>();
     private final Map<Integer, Long> lastSequences = new HashMap<>();
@@ -435,7 +436,7 @@ public abstract class GatewayFixture {
         }
         Iterator<ScriptedEngine.EngineOrder> placedOrders = engine.listOrders().listIterator(oldOrderCount);
         for (Event event : output.events()) {
-            assertThat(event.sequence()).as("sequence").isEqualTo(lastSequences.merge(event.account(), 1L, Long::sum));
+            assertThat(event.sequence()).as("sequence").isEqualTo(skippedSequenceCount + lastSequences.merge(event.account(), 1L, Long::sum));
             if (event.requestId() > 0) {
                 recordResponse(event.requestId());
             }

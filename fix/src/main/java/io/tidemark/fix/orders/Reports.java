@@ -292,6 +292,10 @@ public final class Reports {
     }
 
     /** No account name contains '#', so the result is unique across the exchange. */
+    public void skipLocalIds(long count) {
+        localIdCount += count;
+    }
+
     private CharSequence createLocalId() {
         idText.setLength(0);
         return idText.append('#').append(gateway).append(':').append(++localIdCount);

@@ -237,8 +237,9 @@ public final class MovingAccounts {
                     "an account arrives after its earlier stay has ended",
                     index);
             account.isReleased = false;
+            long skippedCount = Objects.requireNonNullElse(skippedCounts.remove(index), 0L);
             account.lastSequence =
-                    handover.lastSequence() + Objects.requireNonNullElse(skippedCounts.remove(index), 0L);
+                    handover.lastSequence() + (handover.isLost() ? accounts.getSkippedSequenceCount() : skippedCount);
             account.lastOrderId = handover.lastOrderId();
             account.previousDayOrderId = handover.previousDayOrderId();
             fixAcceptor.skipRequestIds(handover.lastFixId());

@@ -114,6 +114,11 @@ public final class GatewayReader implements GroupView.GatewayView {
         return accounts.getAccount(account).lastSequence;
     }
 
+    /** Returns the sequence number of the first event of an account that is added now. */
+    public long getFirstSequence() {
+        return accounts.getSkippedSequenceCount() + 1;
+    }
+
     /** Returns a copy of the positions of all of this gateway's accounts. */
     public PositionStore copyPositions() {
         return positions.copyHeldLots();

@@ -34,6 +34,8 @@ public final class AccountStates {
     /** By exchange-wide index, with null for the accounts of other gateways. */
     private AccountState[] accountsByIndex = {};
 
+    private long skippedSequenceCount;
+
     public AccountStates(int gateway, GroupLayout layout, ExchangeSettings settings, Holder holder) {
         this.gateway = gateway;
         this.layout = layout;
@@ -79,6 +81,16 @@ public final class AccountStates {
 
     public int getGateway() {
         return gateway;
+    }
+
+    /** Returns how many sequence numbers all recoveries have skipped. A new account starts behind them. */
+    public long getSkippedSequenceCount() {
+        return skippedSequenceCount;
+    }
+
+    public void skipSequences(long count) {
+        skippedSequenceCount += count;
+        accounts.forEach(account -> account.lastSequence += count);
     }
 
     public LimitSlices getLimitSlices() {
@@ -132,6 +144,7 @@ public final class AccountStates {
         var releasedAccounts = new BitSet();
         accounts.forEach(account -> releasedAccounts.set(account.index, account.isReleased));
         Snapshots.writeBits(output, releasedAccounts);
+        output.writeLong(skippedSequenceCount);
         for (AccountState account : accounts) {
             output.writeLong(account.lastSequence);
             output.writeLong(account.lastOrderId);
@@ -165,6 +178,7 @@ public final class AccountStates {
         applySettings();
         var releasedAccounts = new BitSet();
         Snapshots.readBits(input, releasedAccounts);
+        skippedSequenceCount = input.readLong();
         releasedAccounts.stream().forEach(this::releaseAccount);
         for (int index = 0; index < accountsByIndex.length; index++) {
             if (accountsByIndex[index] == null && settings.getReferenceData().getAccountGateway(index) == gateway) {
@@ -200,6 +214,7 @@ public final class AccountStates {
                 owner -> new GatewayMember(
                         owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
         AccountState account = new AccountState(index, member);
+        account.lastSequence = skippedSequenceCount;
         setGroup(account, referenceData.getAccountGroup(index));
         account.isAbsent = referenceData.getAccountGateway(index) != gateway;
         accountsByIndex[index] = account;

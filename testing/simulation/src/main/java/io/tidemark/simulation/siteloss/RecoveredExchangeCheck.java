@@ -111,7 +111,7 @@ final class RecoveredExchangeCheck {
     private void verifyHalt() {
         for (AuditedEvent event : exchange.getEvents()) {
             Invariant.check(
-                    event.sequence() > MIN_NEW_NUMBER || isOfAddedAccount(event),
+                    event.sequence() > MIN_NEW_NUMBER,
                     "no sequence number is issued again: " + event);
             // The desk's corrections pass a halt.
             Invariant.check(
@@ -122,11 +122,6 @@ final class RecoveredExchangeCheck {
         Reason response =
                 exchange.executeRequest(new SimulatedRequest.Transfer(TransferType.WITHDRAW, 0, TRANSFER_ID, 1));
         Invariant.check(response == Reason.HALTED, "a withdrawal is refused during the halt, but gets " + response);
-    }
-
-    /** Such an account's first event may follow the recovery. */
-    private boolean isOfAddedAccount(AuditedEvent event) {
-        return event.account() >= original.getOpeningBooks().referenceData().getAccountCount();
     }
 
     private static boolean wasIssued(long tradeId) {

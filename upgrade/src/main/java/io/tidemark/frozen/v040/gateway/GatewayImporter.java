@@ -34,6 +34,7 @@ public final class GatewayImporter {
         ReserveSections.writeCreditCheck(gateway, output);
         PricesSection.writeContracts(getField(gateway, "contracts", Contracts.class), output);
         Snapshots.writeBits(output, /* releasedAccounts */ new BitSet());
+        output.writeLong(/* skippedSequenceCount */ 0);
         getField(gateway, "accounts", AccountStates.class).writeSnapshot(output);
         ReserveSections.writeOrders(gateway, output);
         getField(gateway, "exposures", EngineExposures.class).writeSnapshot(output);
