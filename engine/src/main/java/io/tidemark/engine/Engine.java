@@ -44,6 +44,7 @@ import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.HeldFunds;
 import io.tidemark.protocol.base.DeskOrderIds;
 import io.tidemark.protocol.base.Invariant;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.protocol.lots.LotReservation;
 import io.tidemark.protocol.lots.OrderLots;
@@ -250,6 +251,10 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         return deskOrders.getKind(Objects.requireNonNull(orders.findOrder(gateway, orderKey)));
     }
 
+    public boolean hasOrder(int gateway, long orderKey) {
+        return orders.findOrder(gateway, orderKey) != null;
+    }
+
     public List<LotReservation> listReservations() {
         return reservations.listReservations();
     }
@@ -327,7 +332,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
                 orders.setCapacity(Messages.wrapDecoder(new OrderCapacityDecoder(), buffer, offset)
                         .maxOrderCount());
             case BeginRecoveryDecoder.TEMPLATE_ID ->
-                matcher.skipTradeIds(Messages.wrapDecoder(new BeginRecoveryDecoder(), buffer, offset)
+                matcher.beginRecovery(Messages.wrapDecoder(new BeginRecoveryDecoder(), buffer, offset)
                         .skippedNumberCount());
             case GatewayLostDecoder.TEMPLATE_ID ->
                 directCancels.onGatewayLost(Messages.wrapDecoder(new GatewayLostDecoder(), buffer, offset));
@@ -432,6 +437,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         } while (matcher.resumeDeferredOrders() || corrections.advanceCorrections());
         marks.endEntry();
         workingLots.endEntry(nowNs);
+        matcher.endEntry();
     }
 
     @Override
@@ -590,6 +596,7 @@ public final class Engine implements StateMachine, PeerWatcher, GroupView.Engine
         order.setEpoch(message.epoch());
         order.setAccount(message.account());
         order.setContract(message.contract());
+        order.setSelfMatchKey(SelfMatchKeys.readKey(message));
         order.setQuantity(message.quantity());
         order.setFilledQuantity(0);
         boolean isFromFirstRelease = message.gatewayQuantity() == PlaceOrderDecoder.gatewayQuantityNullValue();

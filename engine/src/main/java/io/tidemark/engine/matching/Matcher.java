@@ -14,6 +14,7 @@ import io.tidemark.escrow.holder.ClaimResult;
 import io.tidemark.escrow.holder.Holder;
 import io.tidemark.escrow.holder.Slice;
 import io.tidemark.escrow.policy.ResourceIds;
+import io.tidemark.protocol.base.SelfMatchKeys;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.reference.model.MarginMath;
@@ -66,6 +67,9 @@ public final class Matcher {
 
     private ReferenceData referenceData;
     private long tradeCount;
+
+    /** False between entries. */
+    private boolean isRecovering;
 
     /** The granted top-up that the order being matched has not spent yet. It is 0 between calls. */
     private long reservedCredit;
@@ -122,7 +126,13 @@ public final class Matcher {
         return tradeCount;
     }
 
-    public void skipTradeIds(long skippedCount) {
+    public void endEntry() {
+        isRecovering = false;
+    }
+
+    /** Skips the trade ids of the lost interval. Nothing trades in this entry, in which a grant can precede the recovery's halt. */
+    public void beginRecovery(long skippedCount) {
+        isRecovering = true;
         tradeCount += skippedCount;
     }
 
@@ -311,7 +321,7 @@ public final class Matcher {
     /** Returns why the contract does not trade, or {@code NONE}. */
     public Reason getRefusal(int contract) {
         Reason refusal = referenceData.getRefusal(contract);
-        return refusal == Reason.NONE && suspendedContracts.get(contract) ? Reason.HALTED : refusal;
+        return refusal == Reason.NONE && (isRecovering || suspendedContracts.get(contract)) ? Reason.HALTED : refusal;
     }
 
     /** Trades while {@code taker} crosses the book, and returns what stopped it, or {@code NONE}. */
@@ -338,6 +348,13 @@ public final class Matcher {
             if (!referenceData.getContract(maker.getContract()).isWithinDailyLimits(maker.getPrice())) {
                 // An operator has narrowed the limits since the order was accepted.
                 cancelOrder(maker, Reason.PRICE_LIMIT);
+                continue;
+            }
+            if (isSelfMatch(taker, maker)) {
+                if (SelfMatchKeys.cancelsIncoming(taker.getSelfMatchKey())) {
+                    return Reason.SELF_MATCH;
+                }
+                cancelOrder(maker, Reason.SELF_MATCH);
                 continue;
             }
             if (!reporter.canReportFill(referenceData, taker)) {
@@ -375,6 +392,12 @@ public final class Matcher {
             }
         }
         return Reason.NONE;
+    }
+
+    private boolean isSelfMatch(BookOrder taker, BookOrder maker) {
+        return taker.getSelfMatchKey() != SelfMatchKeys.NONE
+                && SelfMatchKeys.getId(taker.getSelfMatchKey()) == SelfMatchKeys.getId(maker.getSelfMatchKey())
+                && getMember(taker) == getMember(maker);
     }
 
     private ClaimResult reserveTopUp(BookOrder order, long amount) {

@@ -72,6 +72,12 @@ public final class AccountLimitCheck {
 
     /** Checks what does not depend on the account's use. It changes only {@code request}. */
     public Reason checkTerms(Request request, LimitTable limits, int product, Requirement requirement) {
+        long value = limits.getLowestOrderValue() == LimitTable.NO_LIMIT
+                ? 0
+                : contracts.computeOrderValue(requirement.contract, requirement.openQuantity, request.price);
+        if (limits.isClearlyAllowed(product, requirement.openQuantity) && value <= limits.getLowestOrderValue()) {
+            return Reason.NONE;
+        }
         Reason violation = limits.checkOpening(product);
         if (violation == Reason.NONE) {
             violation = request.breach.checkLimit(
@@ -80,21 +86,21 @@ public final class AccountLimitCheck {
                     requirement.openQuantity,
                     Reason.ACCOUNT_ORDER_SIZE);
         }
-        long maxValue = limits.getLimit(Kind.MAX_ORDER_VALUE, product);
-        return violation != Reason.NONE || maxValue == LimitTable.NO_LIMIT
+        return violation != Reason.NONE
                 ? violation
                 : request.breach.checkLimit(
-                        maxValue,
-                        0,
-                        contracts.computeOrderValue(requirement.contract, requirement.openQuantity, request.price),
-                        Reason.MAX_ORDER_VALUE);
+                        limits.getLimit(Kind.MAX_ORDER_VALUE, product), 0, value, Reason.MAX_ORDER_VALUE);
     }
 
     private Reason checkPosition(
             LimitBreach breach, AccountState account, LimitTable limits, int product, Requirement requirement) {
-        long limit = limits.getLimit(requirement.isBuy ? Kind.MAX_LONG : Kind.MAX_SHORT, product);
         long lots = (long) requirement.lots * contracts.getWeight(requirement.contract);
-        return usage.computeLotsBound(account, requirement.isBuy) <= limit - lots
+        long lotsBound = usage.computeLotsBound(account, requirement.isBuy);
+        if (lotsBound <= limits.getLowestPositionLimit() - lots) {
+            return Reason.NONE;
+        }
+        long limit = limits.getLimit(requirement.isBuy ? Kind.MAX_LONG : Kind.MAX_SHORT, product);
+        return lotsBound <= limit - lots
                 ? Reason.NONE
                 : breach.checkLimit(
                         limit,

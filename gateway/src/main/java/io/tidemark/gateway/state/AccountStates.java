@@ -4,6 +4,7 @@ import io.tidemark.escrow.holder.Holder;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.base.Snapshots;
 import io.tidemark.reference.ReferenceData;
+import io.tidemark.reference.limits.OrderProtections;
 import io.tidemark.reference.settings.ExchangeSettings;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts whose home is this gateway, and their members. One that leaves keeps its entry, as an {@linkplain AccountState#isAbsent absent} one. */
@@ -116,6 +118,7 @@ public final class AccountStates {
                 addAccount(account);
             }
         }
+        applyRateLimits();
         for (AccountState account : accounts) {
             boolean hasKillSwitch = settings.isBlocked(account.index);
             account.isOnlyRegrouping = !hasKillSwitch && referenceData.isRegrouping(account.index);
@@ -125,6 +128,11 @@ public final class AccountStates {
                 setGroup(account, referenceData.getAccountGroup(account.index));
             }
         }
+    }
+
+    /** Copies the members' rate limits from the settings. */
+    public void applyRateLimits() {
+        members.values().forEach(this::applyRateLimit);
     }
 
     /** Blocks {@code index}, which is in range, and adds it if it is of another gateway. */
@@ -213,6 +221,7 @@ public final class AccountStates {
                 referenceData.getAccountMember(index),
                 owner -> new GatewayMember(
                         owner, layout.getOwnerShard(owner), limits.addRow(), layout.engineCount(), holder));
+        applyRateLimit(member);
         AccountState account = new AccountState(index, member);
         account.lastSequence = skippedSequenceCount;
         setGroup(account, referenceData.getAccountGroup(index));
@@ -228,5 +237,10 @@ public final class AccountStates {
         sortedAccounts.add(
                 -1 - Collections.binarySearch(sortedAccounts, account, Comparator.comparingInt(other -> other.index)),
                 account);
+    }
+
+    private void applyRateLimit(GatewayMember member) {
+        long rate = settings.getProtections().getLimit(OrderProtections.Kind.RATE_LIMIT, member.index);
+        member.requestIntervalNs = (int) (TimeUnit.SECONDS.toNanos(1) / rate);
     }
 }

@@ -94,6 +94,8 @@ public final class Authorization {
             return new Rule(CANCEL_ALL, cancel.member());
         } else if (request instanceof LedgerRequest.ListAccountLimits query) {
             return new Rule(READ_CONTROLS, query.member());
+        } else if (request instanceof LedgerRequest.CheckAccountLimits query) {
+            return findCommandRule(query.command());
         } else if (request instanceof LedgerRequest.ListUsers query) {
             return new Rule(READ_CONTROLS, query.member());
         } else if (request instanceof LedgerRequest.GetChange
@@ -127,6 +129,8 @@ public final class Authorization {
         } else if (request instanceof UsageQuery<?> query) {
             return new Rule(READ_ACCOUNTS, query.member());
         } else if (request instanceof LedgerRequest.ListAccounts query) {
+            return new Rule(READ_ACCOUNTS, query.member());
+        } else if (request instanceof LedgerRequest.ListProtections query) {
             return new Rule(READ_ACCOUNTS, query.member());
         } else if (request instanceof LedgerRequest.LocateMember query) {
             return new Rule(READ_ACCOUNTS, query.member());
