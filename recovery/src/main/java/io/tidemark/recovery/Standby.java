@@ -1,6 +1,7 @@
 package io.tidemark.recovery;
 
 import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.net.Endpoint;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,13 +107,21 @@ public final class Standby {
         router.addPublicRoute("/metrics", request -> formatMetrics());
         router.addPublicRoute(
                 PrimaryGuard.CONFIRMATION_PATH + "{challenge}",
-                request -> Response.createText(
-                        HTTP_OK, PrimaryGuard.computeConfirmation(topology, request.getPathParameter("challenge"))));
+                request -> confirmPrimary(request.getPathParameter("challenge")));
         return new HttpListener(
                 address,
                 /* tlsContext= */ null,
                 router,
                 new HttpQuotas(new InputBudget(HTTP_BUDGET_BYTES, HTTP_CONNECTION_COUNT)));
+    }
+
+    /** A directory without a log may have replaced that of a promoted standby. */
+    private Response confirmPrimary(String challenge) throws IOException {
+        boolean hasFollowed = IntStream.range(0, followers.size())
+                .anyMatch(group -> !layout.listLogDirectories(group).isEmpty());
+        return hasFollowed
+                ? Response.createText(HTTP_OK, PrimaryGuard.computeConfirmation(topology, challenge))
+                : Response.createText(HTTP_UNAVAILABLE, "this standby has not followed the cluster yet\n");
     }
 
     private Response formatMetrics() throws IOException {

@@ -70,7 +70,7 @@ class RecoveryTest {
             Files.writeString(
                     original.getTopologyFile(),
                     "standby = \"" + standbyAddress + "\"\n" + Files.readString(original.getTopologyFile()));
-            Process standby = startStandby();
+            Process standby = startStandby("standby");
             try {
                 workload.writeTo(directory.resolve("workload"));
                 var replay = CompletableFuture.supplyAsync(
@@ -223,6 +223,21 @@ class RecoveryTest {
                 .contains("must stay off");
     }
 
+    /** B1001: its directory may replace that of a promoted standby. */
+    @Test
+    void standbyThatHasNeverFollowedTheClusterConfirmsNothing() throws Exception {
+        Process standby = startStandby("empty-standby");
+        try {
+            TestCluster.waitUntil(
+                    "the standby listens and finds no replica",
+                    () -> Files.readString(directory.resolve("empty-standby.log")).contains("cannot copy"));
+
+            assertThat(readConfirmation()).isNotEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
+        } finally {
+            standby.destroyForcibly().waitFor();
+        }
+    }
+
     @Test
     void firstSiteWaitsForAConfirmationAfterARestart() throws Exception {
         copyCluster("restarted");
@@ -257,7 +272,7 @@ class RecoveryTest {
                         .toList());
     }
 
-    private static Process startStandby() throws IOException {
+    private static Process startStandby(String name) throws IOException {
         var builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
@@ -266,11 +281,11 @@ class RecoveryTest {
                 "cluster",
                 "standby",
                 "--data=" + original.path(),
-                "--output=" + directory.resolve("standby"),
+                "--output=" + directory.resolve(name),
                 "--verification-interval=1");
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         return builder.redirectErrorStream(true)
-                .redirectOutput(directory.resolve("standby.log").toFile())
+                .redirectOutput(directory.resolve(name + ".log").toFile())
                 .start();
     }
 
@@ -288,9 +303,14 @@ class RecoveryTest {
             return readMetric("verified_timestamp_seconds") > startSeconds + 1;
         });
         assertThat(readMetric("lag_seconds")).isFinite();
-        assertThat(client.sendGet(standbyAddress, PrimaryGuard.CONFIRMATION_PATH + "x", null, TestCluster.TIMEOUT)
-                        .getText())
+        assertThat(readConfirmation())
                 .isEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
+    }
+
+    private static String readConfirmation() throws IOException {
+        return new PlainHttpClient(null)
+                .sendGet(standbyAddress, PrimaryGuard.CONFIRMATION_PATH + "x", null, TestCluster.TIMEOUT)
+                .getText();
     }
 
     private static double readMetric(String name) {
