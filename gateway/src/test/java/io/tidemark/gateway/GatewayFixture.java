@@ -436,7 +436,9 @@ public abstract class GatewayFixture {
         }
         Iterator<ScriptedEngine.EngineOrder> placedOrders = engine.listOrders().listIterator(oldOrderCount);
         for (Event event : output.events()) {
-            assertThat(event.sequence()).as("sequence").isEqualTo(skippedSequenceCount + lastSequences.merge(event.account(), 1L, Long::sum));
+            assertThat(event.sequence())
+                    .as("sequence")
+                    .isEqualTo(skippedSequenceCount + lastSequences.merge(event.account(), 1L, Long::sum));
             if (event.requestId() > 0) {
                 recordResponse(event.requestId());
             }

@@ -74,9 +74,9 @@ public final class Recovery {
         }
     }
 
-    private void checkOldClusterIsOff(boolean isPrimaryOff) {
-        for (Source source : sources) {
-            new SiteProbe(source.topology()).findPossibleNode().ifPresent(node -> {
+    private void checkOldClusterIsOff(boolean isPrimaryOff) throws IOException {
+        for (Topology topology : listTopologies()) {
+            new SiteProbe(topology).findPossibleNode().ifPresent(node -> {
                 throw new InvalidInputException(node.name() + " of the old cluster accepts connections at "
                         + node.httpAddress() + "; stop all of its nodes, because two clusters must never both trade");
             });
@@ -88,13 +88,19 @@ public final class Recovery {
         }
     }
 
-    private Result writeCluster(List<String> hosts, Path directory) throws IOException {
-        Topology first = sources.get(0).topology();
+    /** A copy's origin precedes it, and has the later addresses and credentials. */
+    private List<Topology> listTopologies() throws IOException {
         List<Topology> topologies = new ArrayList<>();
         for (Source source : sources) {
             Origin.findTopology(source).ifPresent(topologies::add);
             topologies.add(source.topology());
         }
+        return topologies;
+    }
+
+    private Result writeCluster(List<String> hosts, Path directory) throws IOException {
+        Topology first = sources.get(0).topology();
+        List<Topology> topologies = listTopologies();
         String topologyText = RecoveredTopology.formatTopology(first, hosts);
         Checkpoint checkpoint = Checkpoint.find(StateFactory.create(first), combineSources(Source::logs));
         LongSummaryStatistics timesUs = checkpoint.getWallTimesUs();

@@ -133,7 +133,9 @@ final class GatewayChecker extends GroupChecker {
 
     private AccountStay getStay(int account) {
         AccountStay stay = stays.get(account);
-        return stay != null ? stay : startStay(account, /* moveCount= */ 0, gateway.getView().getFirstSequence());
+        return stay != null
+                ? stay
+                : startStay(account, /* moveCount= */ 0, gateway.getView().getFirstSequence());
     }
 
     private AccountStay startStay(int account, int moveCount, long firstSequence) {

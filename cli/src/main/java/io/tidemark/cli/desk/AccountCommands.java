@@ -4,7 +4,6 @@ import static io.tidemark.cli.desk.api.ApiClient.formatPath;
 
 import io.tidemark.cli.desk.api.ApiClient;
 import io.tidemark.cli.desk.api.ChangeCommand;
-import io.tidemark.protocol.admin.Command.MoveAllAccounts;
 import io.tidemark.protocol.admin.Command.NewAccount;
 import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.server.api.ChangeRoutes;
@@ -68,7 +67,7 @@ final class AccountCommands {
                 sendChange(
                         client, "PUT", formatPath("accounts", account, "gateway"), new MoveRoutes.GatewayBody(gateway));
             } else if (account == null && sourceGateway != null) {
-                sendChange(client, "POST", "/account-moves", new MoveAllAccounts(sourceGateway, gateway));
+                sendChange(client, "POST", "/account-moves", new MoveRoutes.MoveBody(sourceGateway, gateway));
             } else {
                 throw new InvalidInputException("exactly one of ACCOUNT and --all-from is required");
             }

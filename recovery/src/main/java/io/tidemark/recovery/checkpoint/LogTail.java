@@ -59,6 +59,8 @@ final class LogTail {
 
     LostInterval readTail() throws IOException {
         Map<Long, Change> knownChanges = readChanges(replay.readStateMachine());
+        // The recovery's fence or outage can reject these, although the old cluster has completed them.
+        knownChanges.values().removeIf(change -> change.status() == Change.Status.IN_PROGRESS);
         List<Tail> tails = openTails();
         for (Tail tail : tails) {
             applyTail(tail);

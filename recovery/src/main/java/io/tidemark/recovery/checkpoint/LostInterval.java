@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
  * What any of the logs holds beyond a checkpoint. That includes entries which may never have been committed.
  *
  * @param fills by trade id and side
- * @param changes the transfers, commands and marks, by time
+ * @param changes the transfers, commands and marks, by time. They include the commands that are in progress at the checkpoint
  * @param revokedHashes of all tokens that any of the logs has revoked
  * @param endTimeUs the latest time of such an entry, or 0 if there is none
  */

@@ -5,9 +5,11 @@ import io.tidemark.server.api.call.ApiCall;
 import io.tidemark.server.http.Response;
 import java.io.IOException;
 
-/** The operations that move accounts to another gateway. The record is their body, which JSON parsing needs to be public. */
+/** The operations that move accounts to another gateway. The records are their bodies, which JSON parsing needs to be public. */
 public final class MoveRoutes {
     public record GatewayBody(int gateway) {}
+
+    public record MoveBody(int sourceGateway, int gateway) {}
 
     private MoveRoutes() {}
 
@@ -22,6 +24,7 @@ public final class MoveRoutes {
     }
 
     private static Response moveAllAccounts(ApiCall call) throws IOException {
-        return ChangeRoutes.executeCommand(call, call.readBody(Command.MoveAllAccounts.class));
+        MoveBody body = call.readBody(MoveBody.class);
+        return ChangeRoutes.executeCommand(call, new Command.MoveAllAccounts(body.sourceGateway(), body.gateway()));
     }
 }

@@ -80,6 +80,9 @@ class AccountMoveTest {
             checkOrdersPassDuringMoves();
             checkFixClientIsToldTheGateway();
             checkAccountLeavesALostGateway();
+            // B1005: the body of openapi.yaml.
+            ApiTestClient.create(cluster, cluster.listNodes().get(0), UserRole.OPERATOR)
+                    .expectStatus(200, "POST", "/account-moves", "{'source_gateway':0,'gateway':1}");
             cluster.runCommand("cluster", "stop").assertSuccess();
             cluster.runCommand("audit").assertSuccess();
         }

@@ -9,6 +9,7 @@ import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.recovery.directory.Manifest;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -20,6 +21,8 @@ import io.tidemark.workload.generate.scenario.Preset;
 import io.tidemark.workload.generate.scenario.Scenario;
 import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -119,6 +122,26 @@ class RecoveryTest {
             cluster.runCommand("desk", "resume", "--market").assertSuccess();
             cluster.runCommand("desk", "withdraw", member, "1", "--id", LATE_ID).assertSuccess();
             cluster.runCommand("audit").assertSuccess();
+        }
+    }
+
+    /** B1004. */
+    @Test
+    void clusterThatHasChangedItsAddressesSinceTheBackupIsFound() throws Exception {
+        Path backup = copyTree("backup", "relocated-backup");
+        Path topologyFile =
+                Files.createDirectory(directory.resolve("relocated")).resolve("cluster.toml");
+        Files.writeString(backup.resolve("origin"), topologyFile + "\n");
+        Manifest.writeManifest(backup);
+        ReadmeTest.runCommand(directory, "cp -a data/tls relocated/");
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Files.writeString(
+                    topologyFile,
+                    Files.readString(original.getTopologyFile())
+                            .replaceFirst("http_port = [0-9]+", "http_port = " + listener.getLocalPort()));
+
+            assertThat(recoverCluster("beside-relocated", "--from", backup).errorOutput())
+                    .contains("accepts connections at 127.0.0.1:" + listener.getLocalPort());
         }
     }
 
@@ -230,7 +253,8 @@ class RecoveryTest {
         try {
             TestCluster.waitUntil(
                     "the standby listens and finds no replica",
-                    () -> Files.readString(directory.resolve("empty-standby.log")).contains("cannot copy"));
+                    () -> Files.readString(directory.resolve("empty-standby.log"))
+                            .contains("cannot copy"));
 
             assertThat(readConfirmation()).isNotEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
         } finally {
@@ -303,8 +327,7 @@ class RecoveryTest {
             return readMetric("verified_timestamp_seconds") > startSeconds + 1;
         });
         assertThat(readMetric("lag_seconds")).isFinite();
-        assertThat(readConfirmation())
-                .isEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
+        assertThat(readConfirmation()).isEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
     }
 
     private static String readConfirmation() throws IOException {

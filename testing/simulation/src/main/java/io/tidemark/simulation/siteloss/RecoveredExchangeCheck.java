@@ -110,9 +110,7 @@ final class RecoveredExchangeCheck {
 
     private void verifyHalt() {
         for (AuditedEvent event : exchange.getEvents()) {
-            Invariant.check(
-                    event.sequence() > MIN_NEW_NUMBER,
-                    "no sequence number is issued again: " + event);
+            Invariant.check(event.sequence() > MIN_NEW_NUMBER, "no sequence number is issued again: " + event);
             // The desk's corrections pass a halt.
             Invariant.check(
                     event.type() != HistoryType.FILLED || event.reason() != Reason.NONE || wasIssued(event.tradeId()),

@@ -3,6 +3,8 @@ package io.tidemark.simulation.siteloss;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.Prices;
+import io.tidemark.protocol.admin.Change;
+import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.wire.Effect;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.Side;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Account 0 trades through gateway 0, and account 1 through gateway 1. */
 class CheckpointTest {
@@ -85,6 +88,42 @@ class CheckpointTest {
         assertThat(readLostFills(GATEWAY)).containsExactly(purchase);
         assertThat(readLostFills(ENGINE)).containsExactlyInAnyOrder(purchase, sale);
         assertThat(readLostFills(exchange.getLayout().getShardGroup(0))).containsExactlyInAnyOrder(purchase, sale);
+    }
+
+    /** B1002: the recovery's fence or its outage rejects such a command. */
+    @Test
+    void commandThatIsInProgressAtTheCheckpointIsReported() throws IOException {
+        int shardGroup = exchange.getLayout().getShardGroup(0);
+        exchange.getCluster().blockGroupLink(shardGroup, ENGINE);
+        exchange.sendRequest(new SimulatedRequest.OperatorCommand(
+                "trade",
+                new Command.EnterTrade(
+                        "C",
+                        1,
+                        PRICE,
+                        new Command.TradeSide("B", Effect.OPEN),
+                        new Command.TradeSide("S", Effect.OPEN))));
+        exchange.runFor(Duration.ofMillis(100));
+        assertThat(exchange.getLedger(0).getChange("trade").status()).isEqualTo(Change.Status.IN_PROGRESS);
+
+        LostInterval lost = LostInterval.read(findCheckpoint(group -> listLogs(exchange, group)));
+
+        assertThat(lost.changes()).extracting(Change::key).containsExactly("trade");
+    }
+
+    @Test
+    @ExpectedToFail("B1003: a checkpoint needs a log of every gateway")
+    void gatewayThatIsLostWithItsDisksPreventsNoBackup() throws IOException {
+        exchange.getCluster().getGroupNodes(GATEWAY).forEach(SimulatedNode::crashProcess);
+        assertThat(exchange.executeRequest(
+                        new SimulatedRequest.OperatorCommand("move", new Command.MoveAllAccounts(GATEWAY, 1))))
+                .isEqualTo(Reason.NONE);
+        long engineIndex = exchange.getAppliedIndex(ENGINE);
+        exchange.runFor(Duration.ofSeconds(1));
+
+        Checkpoint checkpoint = findCheckpoint(group -> group == GATEWAY ? List.of() : listLogs(exchange, group));
+
+        assertThat(checkpoint.getIndex(ENGINE)).isGreaterThanOrEqualTo(engineIndex);
     }
 
     /** Of the other groups, only the replica that was killed before the trade survives. */
