@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The progress of one move of accounts between two gateways. */
+/** The progress of one batch of accounts that move between two gateways. */
 final class Move {
     enum Step {
         PREPARATION("the target gateway, the engines and the shards"),
@@ -31,6 +31,9 @@ final class Move {
     final int target;
     final BitSet accounts = new BitSet();
 
+    /** The command's accounts that trade until a later batch. */
+    final BitSet remainingAccounts = new BitSet();
+
     /** The command's key, and those of its repetitions under another key. */
     final List<String> keys = new ArrayList<>();
 
@@ -48,10 +51,18 @@ final class Move {
     int awaitedProbeCount;
     boolean isRecovered;
 
+    // Of the command's completed batches.
+    int movedCount;
+    boolean isSourceLost;
+
     Move(long number, int source, int target) {
         this.number = number;
         this.source = source;
         this.target = target;
+    }
+
+    boolean includesAccount(int account) {
+        return accounts.get(account) || remainingAccounts.get(account);
     }
 
     void writeSnapshot(DataOutput output) throws IOException {
@@ -73,6 +84,9 @@ final class Move {
         Snapshots.writeLongs(output, preparationDeadlineNs, probeNumber);
         output.writeInt(awaitedProbeCount);
         output.writeBoolean(isRecovered);
+        Snapshots.writeBits(output, remainingAccounts);
+        output.writeInt(movedCount);
+        output.writeBoolean(isSourceLost);
     }
 
     static Move readSnapshot(DataInput input) throws IOException {
@@ -87,6 +101,9 @@ final class Move {
         move.probeNumber = input.readLong();
         move.awaitedProbeCount = input.readInt();
         move.isRecovered = input.readBoolean();
+        Snapshots.readBits(input, move.remainingAccounts);
+        move.movedCount = input.readInt();
+        move.isSourceLost = input.readBoolean();
         return move;
     }
 }
