@@ -1,4 +1,4 @@
-# B1000 to B1005: faults of backup, recovery and account moves
+# B1000 to B1006: faults of backup, recovery and account moves
 
 They were found by following the drills on processes, and by reading the features against each other.
 
@@ -10,5 +10,6 @@ They were found by following the drills on processes, and by reading the feature
 | B1003 (open) | A checkpoint needs a log of every group, so a gateway that has lost its disks prevents all later backups | It needs a way to retire a gateway, or to rebuild a fenced one from its peers' channel positions |
 | B1004 | `recover` looked for a running cluster only at the addresses in the backup | It also asks those in the backup's origin |
 | B1005 | `POST /account-moves` demanded a field `type`, which only the command line sent | A record for the body |
+| B1006 | One flipped bit in a survivor's segment moved the checkpoint back by 51 s without a word, and one in a standby's gave an error about two other groups | `recover` names the log that ends first |
 
 The drill entered lost trades with the effect `auto`. For 612 trades that gave 230 rows of wrong gross positions; with the recorded effects every position equals the lost cluster's.

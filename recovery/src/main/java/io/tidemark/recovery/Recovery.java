@@ -32,10 +32,15 @@ public final class Recovery {
      * What a recovery has written.
      *
      * @param checkpointTimesUs see {@link Checkpoint#getWallTimesUs}
+     * @param firstEnd see {@link Checkpoint#describeFirstEnd()}
      * @param hasNewAuthority whether the certificates had to be replaced
      */
     public record Result(
-            Topology topology, LongSummaryStatistics checkpointTimesUs, LostInterval lost, boolean hasNewAuthority) {}
+            Topology topology,
+            LongSummaryStatistics checkpointTimesUs,
+            String firstEnd,
+            LostInterval lost,
+            boolean hasNewAuthority) {}
 
     private final List<Source> sources = new ArrayList<>();
     private final List<StandbyLock> standbyLocks = new ArrayList<>();
@@ -104,6 +109,7 @@ public final class Recovery {
         String topologyText = RecoveredTopology.formatTopology(first, hosts);
         Checkpoint checkpoint = Checkpoint.find(StateFactory.create(first), combineSources(Source::logs));
         LongSummaryStatistics timesUs = checkpoint.getWallTimesUs();
+        String firstEnd = checkpoint.describeFirstEnd();
         for (StandbyLock lock : standbyLocks) {
             lock.markPromoted();
         }
@@ -116,7 +122,7 @@ public final class Recovery {
         LostInterval lost = LostInterval.read(checkpoint);
         LossReport.writeFiles(lost, directory);
         ConfigFiles.copyFiles(first.exchangeFile(), topologies, lost.revokedHashes(), directory);
-        return new Result(topology, timesUs, lost, RecoveredTopology.completeCertificates(topology));
+        return new Result(topology, timesUs, firstEnd, lost, RecoveredTopology.completeCertificates(topology));
     }
 
     private <T> IntFunction<List<T>> combineSources(Function<Source, IntFunction<List<T>>> part) {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -71,7 +72,8 @@ public final class Checkpoint {
                         isConsistent = false;
                         maxSnapshotIndexes[replay.group] = replay.getSnapshotIndex() - 1;
                         problems[replay.group] = "the logs have no common checkpoint: the oldest snapshot in "
-                                + replay.log.disk() + " is later than the usable log in " + peer.log.disk();
+                                + replay.log.disk() + " is later than the usable log in " + peer.log.disk() + ". "
+                                + describeFirstEnd(groups);
                     }
                 }
             }
@@ -102,6 +104,21 @@ public final class Checkpoint {
                 .mapToLong(GroupReplay::getWallTimeUs)
                 .filter(timeUs -> timeUs != 0)
                 .summaryStatistics();
+    }
+
+    /** Names the log that holds this checkpoint back. */
+    public String describeFirstEnd() {
+        return describeFirstEnd(groups);
+    }
+
+    /** A damaged record ends a log like a torn write, so only the operator can tell the two apart. */
+    private static String describeFirstEnd(List<GroupReplay> groups) {
+        return groups.stream()
+                .filter(GroupReplay::hasReachedEnd)
+                .min(Comparator.comparingLong(GroupReplay::getWallTimeUs))
+                .map(replay -> "The log in " + replay.log.disk() + " ends first, with entry " + replay.getIndex()
+                        + "; if that is too early, it is outdated or damaged")
+                .orElse("The logs contradict each other before any of them ends");
     }
 
     /** Returns the lowest number of an archive file that the shard {@code group} retains. */

@@ -64,6 +64,11 @@ final class GroupReplay {
         return wallTimeUs;
     }
 
+    /** Returns whether the replay has applied every committed entry of the log. */
+    boolean hasReachedEnd() {
+        return !hasUnappliedEntry;
+    }
+
     /** Returns the state machine for reads. That of an earlier release is copied. */
     StateMachine readStateMachine() {
         return state.isAwaitingUpgrade() ? state.copyPredecessor() : state.getStateMachine();

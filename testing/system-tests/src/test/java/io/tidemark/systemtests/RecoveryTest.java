@@ -223,8 +223,16 @@ class RecoveryTest {
                         .errorOutput())
                 .contains("no source has a log of gateway-1");
 
-        recoverCluster("without-gateway", "--from", directory.resolve("remains"), "--from", directory.resolve("backup"))
+        String output = recoverCluster(
+                        "without-gateway",
+                        "--from",
+                        directory.resolve("remains"),
+                        "--from",
+                        directory.resolve("backup"))
                 .assertSuccess();
+
+        // B1006.
+        assertThat(output).containsPattern("The log in \\S+/backup/groups/\\S+ ends first");
         String report = Files.readString(directory.resolve("without-gateway/lost-changes.jsonl"));
         assertThat(report).doesNotContain(EARLY_ID);
         assertThat(report.contains(LATE_ID))

@@ -103,6 +103,7 @@ final class ClusterRecoverCommand implements Callable<Integer> {
                     "Its groups have the state of %s to %s. Whatever followed is lost.%n",
                     formatTime(timesUs.getMin()), formatTime(timesUs.getMax()));
         }
+        output.println(result.firstEnd() + ".");
         output.printf(
                 "The sources hold %d later trades (%s) and %d later transfers and commands (%s)%s.%n",
                 lost.fills().stream().mapToLong(LostFill::tradeId).distinct().count(),
