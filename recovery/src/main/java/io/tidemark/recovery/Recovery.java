@@ -32,10 +32,15 @@ public final class Recovery {
      * What a recovery has written.
      *
      * @param checkpointTimesUs see {@link Checkpoint#getWallTimesUs}
+     * @param firstEnd see {@link Checkpoint#describeFirstEnd()}
      * @param hasNewAuthority whether the certificates had to be replaced
      */
     public record Result(
-            Topology topology, LongSummaryStatistics checkpointTimesUs, LostInterval lost, boolean hasNewAuthority) {}
+            Topology topology,
+            LongSummaryStatistics checkpointTimesUs,
+            String firstEnd,
+            LostInterval lost,
+            boolean hasNewAuthority) {}
 
     private final List<Source> sources = new ArrayList<>();
     private final List<StandbyLock> standbyLocks = new ArrayList<>();
@@ -74,9 +79,9 @@ public final class Recovery {
         }
     }
 
-    private void checkOldClusterIsOff(boolean isPrimaryOff) {
-        for (Source source : sources) {
-            new SiteProbe(source.topology()).findPossibleNode().ifPresent(node -> {
+    private void checkOldClusterIsOff(boolean isPrimaryOff) throws IOException {
+        for (Topology topology : listTopologies()) {
+            new SiteProbe(topology).findPossibleNode().ifPresent(node -> {
                 throw new InvalidInputException(node.name() + " of the old cluster accepts connections at "
                         + node.httpAddress() + "; stop all of its nodes, because two clusters must never both trade");
             });
@@ -88,16 +93,23 @@ public final class Recovery {
         }
     }
 
-    private Result writeCluster(List<String> hosts, Path directory) throws IOException {
-        Topology first = sources.get(0).topology();
+    /** A copy's origin precedes it, and has the later addresses and credentials. */
+    private List<Topology> listTopologies() throws IOException {
         List<Topology> topologies = new ArrayList<>();
         for (Source source : sources) {
             Origin.findTopology(source).ifPresent(topologies::add);
             topologies.add(source.topology());
         }
+        return topologies;
+    }
+
+    private Result writeCluster(List<String> hosts, Path directory) throws IOException {
+        Topology first = sources.get(0).topology();
+        List<Topology> topologies = listTopologies();
         String topologyText = RecoveredTopology.formatTopology(first, hosts);
         Checkpoint checkpoint = Checkpoint.find(StateFactory.create(first), combineSources(Source::logs));
         LongSummaryStatistics timesUs = checkpoint.getWallTimesUs();
+        String firstEnd = checkpoint.describeFirstEnd();
         for (StandbyLock lock : standbyLocks) {
             lock.markPromoted();
         }
@@ -110,7 +122,7 @@ public final class Recovery {
         LostInterval lost = LostInterval.read(checkpoint);
         LossReport.writeFiles(lost, directory);
         ConfigFiles.copyFiles(first.exchangeFile(), topologies, lost.revokedHashes(), directory);
-        return new Result(topology, timesUs, lost, RecoveredTopology.completeCertificates(topology));
+        return new Result(topology, timesUs, firstEnd, lost, RecoveredTopology.completeCertificates(topology));
     }
 
     private <T> IntFunction<List<T>> combineSources(Function<Source, IntFunction<List<T>>> part) {

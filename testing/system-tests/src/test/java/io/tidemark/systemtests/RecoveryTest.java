@@ -9,6 +9,7 @@ import io.tidemark.cli.cluster.NodeProcess;
 import io.tidemark.cli.cluster.NodeReport;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.net.Endpoint;
+import io.tidemark.recovery.directory.Manifest;
 import io.tidemark.reference.ReferenceData;
 import io.tidemark.server.config.ProcessConfig;
 import io.tidemark.server.config.ReplicaDefinition;
@@ -20,6 +21,8 @@ import io.tidemark.workload.generate.scenario.Preset;
 import io.tidemark.workload.generate.scenario.Scenario;
 import io.tidemark.workload.generate.scenario.WorkloadOptions;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -70,7 +73,7 @@ class RecoveryTest {
             Files.writeString(
                     original.getTopologyFile(),
                     "standby = \"" + standbyAddress + "\"\n" + Files.readString(original.getTopologyFile()));
-            Process standby = startStandby();
+            Process standby = startStandby("standby");
             try {
                 workload.writeTo(directory.resolve("workload"));
                 var replay = CompletableFuture.supplyAsync(
@@ -119,6 +122,26 @@ class RecoveryTest {
             cluster.runCommand("desk", "resume", "--market").assertSuccess();
             cluster.runCommand("desk", "withdraw", member, "1", "--id", LATE_ID).assertSuccess();
             cluster.runCommand("audit").assertSuccess();
+        }
+    }
+
+    /** B1004. */
+    @Test
+    void clusterThatHasChangedItsAddressesSinceTheBackupIsFound() throws Exception {
+        Path backup = copyTree("backup", "relocated-backup");
+        Path topologyFile =
+                Files.createDirectory(directory.resolve("relocated")).resolve("cluster.toml");
+        Files.writeString(backup.resolve("origin"), topologyFile + "\n");
+        Manifest.writeManifest(backup);
+        ReadmeTest.runCommand(directory, "cp -a data/tls relocated/");
+        try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Files.writeString(
+                    topologyFile,
+                    Files.readString(original.getTopologyFile())
+                            .replaceFirst("http_port = [0-9]+", "http_port = " + listener.getLocalPort()));
+
+            assertThat(recoverCluster("beside-relocated", "--from", backup).errorOutput())
+                    .contains("accepts connections at 127.0.0.1:" + listener.getLocalPort());
         }
     }
 
@@ -200,8 +223,16 @@ class RecoveryTest {
                         .errorOutput())
                 .contains("no source has a log of gateway-1");
 
-        recoverCluster("without-gateway", "--from", directory.resolve("remains"), "--from", directory.resolve("backup"))
+        String output = recoverCluster(
+                        "without-gateway",
+                        "--from",
+                        directory.resolve("remains"),
+                        "--from",
+                        directory.resolve("backup"))
                 .assertSuccess();
+
+        // B1006.
+        assertThat(output).containsPattern("The log in \\S+/backup/groups/\\S+ ends first");
         String report = Files.readString(directory.resolve("without-gateway/lost-changes.jsonl"));
         assertThat(report).doesNotContain(EARLY_ID);
         assertThat(report.contains(LATE_ID))
@@ -221,6 +252,22 @@ class RecoveryTest {
         assertThat(CommandResult.runCommand("cluster", "standby", "--data", original.path(), "--output", standby)
                         .errorOutput())
                 .contains("must stay off");
+    }
+
+    /** B1001: its directory may replace that of a promoted standby. */
+    @Test
+    void standbyThatHasNeverFollowedTheClusterConfirmsNothing() throws Exception {
+        Process standby = startStandby("empty-standby");
+        try {
+            TestCluster.waitUntil(
+                    "the standby listens and finds no replica",
+                    () -> Files.readString(directory.resolve("empty-standby.log"))
+                            .contains("cannot copy"));
+
+            assertThat(readConfirmation()).isNotEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
+        } finally {
+            standby.destroyForcibly().waitFor();
+        }
     }
 
     @Test
@@ -257,7 +304,7 @@ class RecoveryTest {
                         .toList());
     }
 
-    private static Process startStandby() throws IOException {
+    private static Process startStandby(String name) throws IOException {
         var builder = new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
@@ -266,11 +313,11 @@ class RecoveryTest {
                 "cluster",
                 "standby",
                 "--data=" + original.path(),
-                "--output=" + directory.resolve("standby"),
+                "--output=" + directory.resolve(name),
                 "--verification-interval=1");
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
         return builder.redirectErrorStream(true)
-                .redirectOutput(directory.resolve("standby.log").toFile())
+                .redirectOutput(directory.resolve(name + ".log").toFile())
                 .start();
     }
 
@@ -288,9 +335,13 @@ class RecoveryTest {
             return readMetric("verified_timestamp_seconds") > startSeconds + 1;
         });
         assertThat(readMetric("lag_seconds")).isFinite();
-        assertThat(client.sendGet(standbyAddress, PrimaryGuard.CONFIRMATION_PATH + "x", null, TestCluster.TIMEOUT)
-                        .getText())
-                .isEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
+        assertThat(readConfirmation()).isEqualTo(PrimaryGuard.computeConfirmation(original.topology(), "x"));
+    }
+
+    private static String readConfirmation() throws IOException {
+        return new PlainHttpClient(null)
+                .sendGet(standbyAddress, PrimaryGuard.CONFIRMATION_PATH + "x", null, TestCluster.TIMEOUT)
+                .getText();
     }
 
     private static double readMetric(String name) {
