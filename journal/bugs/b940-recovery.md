@@ -2,7 +2,7 @@
 
 ## B940: a trade during the recovery
 
-Seeds 2000, 2070 and 931007 had a new trade in a cluster that should have been halted. The lost interval usually has the same trade, so the desk would have entered it twice.
+This was also reported and fixed as B911. Seeds 2000, 2070 and 931007 had a new trade in a cluster that should have been halted. The lost interval usually has the same trade, so the desk would have entered it twice.
 
 An engine's recovery entry has shard 0's backlog in order, and the halt and the fences come last. A grant before them completed a replace that waited for lots of a position limit, and that replace traded.
 The matcher now counts as halted for the whole entry. Repeating the fences as commands before all messages (ffa4b9a4) passed the three seeds too, and took more code.
