@@ -97,6 +97,7 @@ public abstract class GatewayFixture {
     public final GatewayReader view;
     public long clientId = CLIENT_ID;
     public long nowNs;
+    long skippedSequenceCount;
 
     private final Set<Long> unansweredRequestIds = new HashSet<>();
     private final Map<Integer, Long> lastSequences = new HashMap<>();
@@ -435,7 +436,9 @@ public abstract class GatewayFixture {
         }
         Iterator<ScriptedEngine.EngineOrder> placedOrders = engine.listOrders().listIterator(oldOrderCount);
         for (Event event : output.events()) {
-            assertThat(event.sequence()).as("sequence").isEqualTo(lastSequences.merge(event.account(), 1L, Long::sum));
+            assertThat(event.sequence())
+                    .as("sequence")
+                    .isEqualTo(skippedSequenceCount + lastSequences.merge(event.account(), 1L, Long::sum));
             if (event.requestId() > 0) {
                 recordResponse(event.requestId());
             }
@@ -452,11 +455,10 @@ public abstract class GatewayFixture {
         // The engine responds to a probe at once.
         if (engine.hasMarkRequest && !replicas.unresponsiveGroups.get(ENGINE_GROUP)) {
             engine.hasMarkRequest = false;
-            applyMessage(
-                    ENGINE_GROUP,
-                    new UnsafeBuffer(Messages.encode(
-                            new PollAgesEncoder(),
-                            response -> response.enginesCount(1).next().ageNs(0).engine(0))));
+            applyMessage(ENGINE_GROUP, new UnsafeBuffer(Messages.encode(new PollAgesEncoder(), response -> {
+                response.enginesCount(1).next().ageNs(0).engine(0);
+                response.feedsCount(0);
+            })));
         }
     }
 

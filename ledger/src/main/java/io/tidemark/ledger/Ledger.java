@@ -215,7 +215,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
                 receiver,
                 changeLog,
                 leases);
-        reports = new LedgerReports(shard, marks, members, deficits, leases);
+        reports = new LedgerReports(shard, marks, members, deficits, leases, feedMonitor.probes);
         warnings = new ShardWarnings(shard, members, monitor::isInMarginCall);
         monitor.setMarginCallListener(warnings::reviewMarginCall);
     }
@@ -476,6 +476,8 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         corrector.sendNotice();
         receiver.completeChanges();
         authority.advanceRollouts();
+        // Shard 0 applies a rollout's first stage at once, and the move of an account confirms its positions.
+        publishFills();
         monitor.endEntry();
         lateMembers.endEntry();
         warnings.endEntry();

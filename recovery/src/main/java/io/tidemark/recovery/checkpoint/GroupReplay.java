@@ -64,6 +64,11 @@ final class GroupReplay {
         return wallTimeUs;
     }
 
+    /** Returns whether the replay has applied every committed entry of the log. */
+    boolean hasReachedEnd() {
+        return !hasUnappliedEntry;
+    }
+
     /** Returns the state machine for reads. That of an earlier release is copied. */
     StateMachine readStateMachine() {
         return state.isAwaitingUpgrade() ? state.copyPredecessor() : state.getStateMachine();
@@ -110,7 +115,7 @@ final class GroupReplay {
         RecordBatch entry = reader.getEntry();
         index = hasUnappliedEntry ? entry.getIndex() - 1 : reader.getCommitIndex();
         if (hasUnappliedEntry) {
-            records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+            records.readEntry(state, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
         }
         return hasUnappliedEntry;
     }

@@ -59,6 +59,8 @@ final class LogTail {
 
     LostInterval readTail() throws IOException {
         Map<Long, Change> knownChanges = readChanges(replay.readStateMachine());
+        // The recovery's fence or outage can reject these, although the old cluster has completed them.
+        knownChanges.values().removeIf(change -> change.status() == Change.Status.IN_PROGRESS);
         List<Tail> tails = openTails();
         for (Tail tail : tails) {
             applyTail(tail);
@@ -131,7 +133,7 @@ final class LogTail {
         int[] shardGroups = layout.listGroups(Role.LEDGER).toArray();
         long[] sentPositions =
                 Arrays.stream(shardGroups).mapToLong(channels::getSentPosition).toArray();
-        records.readEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
+        records.readEntry(replay.state, entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
         endTimeUs = Math.max(endTimeUs, records.getWallTimeUs());
         while (records.moveToNext()) {
             addFillReports(records.getFrames());

@@ -6,6 +6,7 @@ import io.tidemark.audit.promise.AuditedEvent;
 import io.tidemark.protocol.GroupLayout;
 import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.Command;
+import io.tidemark.protocol.admin.MarkSource;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.protocol.wire.TransferType;
@@ -13,6 +14,7 @@ import io.tidemark.recovery.checkpoint.Checkpoint;
 import io.tidemark.recovery.checkpoint.LostFill;
 import io.tidemark.recovery.checkpoint.LostInterval;
 import io.tidemark.recovery.checkpoint.RecoveryEntry;
+import io.tidemark.reference.model.Product;
 import io.tidemark.replication.io.Disk;
 import io.tidemark.replication.io.DiskFile;
 import io.tidemark.replication.simulated.SimulatedNode;
@@ -110,9 +112,7 @@ final class RecoveredExchangeCheck {
 
     private void verifyHalt() {
         for (AuditedEvent event : exchange.getEvents()) {
-            Invariant.check(
-                    event.sequence() > MIN_NEW_NUMBER || isOfAddedAccount(event),
-                    "no sequence number is issued again: " + event);
+            Invariant.check(event.sequence() > MIN_NEW_NUMBER, "no sequence number is issued again: " + event);
             // The desk's corrections pass a halt.
             Invariant.check(
                     event.type() != HistoryType.FILLED || event.reason() != Reason.NONE || wasIssued(event.tradeId()),
@@ -122,11 +122,6 @@ final class RecoveredExchangeCheck {
         Reason response =
                 exchange.executeRequest(new SimulatedRequest.Transfer(TransferType.WITHDRAW, 0, TRANSFER_ID, 1));
         Invariant.check(response == Reason.HALTED, "a withdrawal is refused during the halt, but gets " + response);
-    }
-
-    /** Such an account's first event may follow the recovery. */
-    private boolean isOfAddedAccount(AuditedEvent event) {
-        return event.account() >= original.getOpeningBooks().referenceData().getAccountCount();
     }
 
     private static boolean wasIssued(long tradeId) {
@@ -175,6 +170,9 @@ final class RecoveredExchangeCheck {
     private void resumeTrading() {
         List<Command> commands = new ArrayList<>(RecoveryCheck.listLimitRemovals(exchange));
         commands.add(new Command.SetHalt(null, false));
+        exchange.getReferenceData().getProducts().stream()
+                .filter(Product::hasFeed)
+                .forEach(product -> commands.add(new Command.SetMarkSource(product.name(), MarkSource.TRADES)));
         exchange.getReferenceData()
                 .getProducts()
                 .forEach(product -> commands.add(new Command.SetHalt(product.name(), false)));
