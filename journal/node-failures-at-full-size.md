@@ -21,3 +21,6 @@ These runs precede the fix of [B962](bugs/b834-slow-commits-limit-the-window.md)
   Replaying half of them on the idle threads for followers' applies would double that capacity. It was not built.
 - **The survivors' gateway loops have little reserve,** with half as many leaders again. `LeaderBalancer` is off while a node has no leaders, so the busiest loop stays the busiest.
 - **The changes of leader in a healthy run are `LeaderBalancer`'s:** 2 to 8 handovers in the first 4 s of the load. It moves no gateway that has a FIX connection. None of these runs had an election before its fault.
+
+**The fix of B962 is not confirmed at full size.** Its three runs had a host that withheld over 9 cores, so the p99 was 0.5 s before any fault, and the run with a restart reached its timeout.
+With a busy loop on each core as well, the p99 was 6.5 s, nearly all of it in the load generator, and 1.3 million orders were rejected. No node logged a fence.
