@@ -34,7 +34,8 @@ a probe follows the last fills to every shard; one reference update switches the
 
 One client placed an order every few milliseconds beside a replay of 3,000 orders/s, on three nodes of a busy machine. With 4,000 accounts, its longest interval between two accepts was 302 ms
 in the first move, 29 to 44 ms in the next three, and 246 ms when 998 accounts moved. With 76,000 accounts and an overloaded machine, single moves took 0.3 to 1.2 s, and 19,000 accounts
-at once 7.2 s. So `--all-from` now moves 500 at a time. Nothing was measured at full size.
+at once 7.2 s. So `--all-from` now moves 500 at a time. On a quieter machine, single moves then paused the account for 32 to 151 ms, and the move of 19,000 accounts for 59 ms.
+Nothing was measured at full size.
 
 ## Moving a node to another host
 
