@@ -23,6 +23,8 @@ Each file has one design decision: the problem, the options tried with their fig
 - [The shard grants hedge credit only for confirmed positions](confirmed-positions-at-the-shard.md)
 - [Price protection](price-protection.md)
 - [Large operations](large-operations.md)
+- [Account limits and order protections](account-limits.md)
+- [Moving accounts between gateways](account-moves.md)
 
 ## Marks and the ledger
 
@@ -39,6 +41,7 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Reading files, and exact arithmetic](csv-and-reference-data.md)
 - [The desk's corrections](desk-corrections.md)
 - [Short entries on the shards](short-shard-entries.md)
+- [An outside price feed](outside-feed.md)
 
 ## Replication
 
@@ -56,6 +59,8 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Balancing leaders by load](leader-balance.md)
 - [Opening the logs of an earlier release](upgrades.md)
 - [Converting the previous release's state in `upgrade`](importers.md)
+- [Resuming as far back as the disk allows](long-retention.md)
+- [Backup, standby and recovery](backup-and-recovery.md)
 
 ## Speed
 
@@ -80,6 +85,9 @@ Each file has one design decision: the problem, the options tried with their fig
 - [The gateway's core](gateway-core.md)
 - [One entry through its commit](commit-trace.md)
 - [Flow control](flow-control.md)
+- [What set the p99 of a minute](disk-stalls.md)
+- [The speed of what users call](user-interfaces.md)
+- [A node's failure and return at full size](node-failures-at-full-size.md)
 
 ## Interfaces
 
@@ -95,6 +103,8 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Shortening the manual](manual.md)
 - [Contradictions in the manual of 0.3.0](manual-contradictions.md)
 - [Users within a member, in one store](users.md)
+- [Warnings and the use of limits](warnings.md)
+- [The order trail](order-trail.md)
 
 ## Verification
 

@@ -2,6 +2,7 @@
 
 A gateway's commit fell from 1.8 to about 1.15 ms on a quiet host, and the accept p50 from 2.9 to about 2.0. **The target of 0.7 ms is missed**, and the nodes use
 4 more cores, for polling. Those figures are of the last layout but one; [the final one](#how-many-loops) has fewer runs. [The earlier attempts](commit-path.md) changed one step at a time without a trace.
+The followers' own loops worsened the p99, and [were removed](disk-stalls.md#loops).
 
 All runs had 300,000 orders/s, seed 302, three nodes on a virtual 32-core AMD EPYC, and no audit. A temporary build stamped each entry at ten points on all three
 replicas for 45 ms of every 500, and changed its variant every 500 ms. A figure is the median of 3 to 13 such periods of one run, so differences under 20% mean nothing.

@@ -5,3 +5,5 @@ so a replica that started from exactly that entry skipped the update, and sent a
 (seed 36317, with batches of 2 accounts).
 
 Moves now advance before the figures are published.
+
+Seed 42 found the same bug as a missing sweep (B981). The shard therefore also publishes again after it has started any rollout, and a snapshot checks that no member is left marked.

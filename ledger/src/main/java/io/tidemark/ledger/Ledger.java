@@ -476,7 +476,7 @@ public final class Ledger implements StateMachine, GroupView.LedgerView {
         corrector.sendNotice();
         receiver.completeChanges();
         authority.advanceRollouts();
-        // Shard 0 applies a rollout's first stage at once, and the move of an account confirms its positions.
+        // Shard 0 applies a rollout's first stage at once, also one that has waited for a settlement.
         publishFills();
         monitor.endEntry();
         lateMembers.endEntry();
