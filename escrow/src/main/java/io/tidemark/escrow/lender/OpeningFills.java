@@ -5,7 +5,6 @@ import io.tidemark.protocol.base.Snapshots;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -46,7 +45,11 @@ final class OpeningFills {
 
     long getTotal(long resource) {
         long[] amounts = amountsByResource.get(resource);
-        return amounts == null ? 0 : Arrays.stream(amounts).sum();
+        long total = 0;
+        for (int index = 0; amounts != null && index < amounts.length; index++) {
+            total += amounts[index];
+        }
+        return total;
     }
 
     /** Returns the resources with fills, in order of their first fill. */

@@ -164,6 +164,16 @@ public final class Pool {
         return loan == null ? new long[0] : loan.freezeTotals.clone();
     }
 
+    /** Returns the sum of {@link #getFreezeTotals}, without allocating. */
+    public long sumFilledFreezes(int holder, int epoch) {
+        Loan loan = findLoan(holder, epoch);
+        long total = 0;
+        for (int engine = 0; loan != null && engine < loan.freezeTotals.length; engine++) {
+            total += loan.freezeTotals[engine];
+        }
+        return total;
+    }
+
     /** The amount that one epoch of one holder has outstanding. */
     public record LoanBalance(int holder, int epoch, long outstanding) {}
 

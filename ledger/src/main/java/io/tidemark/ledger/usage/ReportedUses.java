@@ -79,10 +79,7 @@ public final class ReportedUses {
         for (int gateway = 0; totals != null && gateway < totals.length; gateway++) {
             if (totals[gateway] != 0) {
                 int epoch = (int) epochs[gateway];
-                long frozen = totals[gateway];
-                for (long filledFreeze : pool.getFreezeTotals(gateway, epoch)) {
-                    frozen -= filledFreeze;
-                }
+                long frozen = totals[gateway] - pool.sumFilledFreezes(gateway, epoch);
                 sum += Math.max(0, Math.min(frozen, pool.getCommitted(gateway, epoch)));
             }
         }
