@@ -149,6 +149,35 @@ class AccountMoveTest extends ScriptedTest {
         healFaults();
     }
 
+    /** B950, B981. The move is the only confirmation of the hedge, and the audit compares the figures after each entry. */
+    @Test
+    void moveEntryPublishesTheCreditOfAnUnconfirmedHedge() {
+        assertSucceeds(createOrder(ACCOUNT, 1, Side.SELL, Effect.OPEN, 4, "100"));
+        int engine = getEngineGroup(1);
+        int shard = exchange.getLayout().getShardGroup(0);
+        exchange.getCluster().blockGroupLink(0, engine);
+        Call move = exchange.sendRequest(createMove("A0", 1));
+        runForMs(500);
+        exchange.getCluster().blockGroupLink(engine, 0);
+        exchange.getCluster().blockGroupLink(engine, shard);
+        assertResponse(createOrder(COUNTERPARTY, 1, Side.BUY, Effect.OPEN, 4, "100"), Reason.NONE);
+        exchange.getCluster().blockGroupLink(shard, 0);
+
+        // The reclaim of epoch 0 then confirms none of the account's fills.
+        exchange.waitUntil(
+                "the account is in epoch 1", () -> exchange.getLedger(0).getAccountEpoch(ACCOUNT) == 1);
+        exchange.getCluster().healFaults();
+        exchange.getCluster().blockGroupLink(0, shard);
+        exchange.getCluster().blockGroupLink(shard, 0);
+        exchange.waitUntil(
+                "the account is at gateway 1",
+                () -> exchange.getLedger(0).getReferenceData().getAccountGateway(ACCOUNT) == 1);
+
+        assertThat(exchange.getLedgerFunds(MEMBER).collected()).isZero();
+        healFaults();
+        assertThat(move.getReason()).isEqualTo(Reason.NONE);
+    }
+
     @Test
     void unreachableTargetDisturbsNoOrder() {
         var close = createClosingSell(ACCOUNT, 1, "104");
