@@ -236,6 +236,11 @@ class AdmissionControlTest {
 
     @Test
     void onlyASessionThatUsesItsWindowIsToldIt() {
+        // The mean commit time then exceeds 5 ms, so the window holds its maximum of 40 ms.
+        for (int count = 0; count < 20; count++) {
+            beta.sendOrders(BETA_ACCOUNT, 1);
+            servers.runFor(Duration.ofMillis(100));
+        }
         TestClient client = servers.logOn(servers.awaitLeader(GATEWAY), "ALPHA")
                 .openSession(session -> session.usesWindow(Flag.TRUE));
         long endRequestId = client.awaitFrame(new OrderWindowDecoder()).endRequestId();
