@@ -37,6 +37,10 @@ final class GroupReplay {
     private long index;
     private long wallTimeUs;
 
+    // Those of the last applied entry or snapshot. Only entries without a payload follow it up to index.
+    private long appliedIndex;
+    private long appliedTerm;
+
     GroupReplay(int group, StoredLog log, CommittedLogReader reader, StateFactory factory) throws IOException {
         this.group = group;
         this.log = log;
@@ -47,6 +51,8 @@ final class GroupReplay {
                         eventListener.onAccountEvent(position, member, buffer, offset, length));
         reader.loadSnapshot(state::readSnapshot);
         index = reader.getSnapshotIndex();
+        appliedIndex = index;
+        appliedTerm = reader.getSnapshotTerm();
         retainArchiveSegments();
     }
 
@@ -108,6 +114,13 @@ final class GroupReplay {
     synchronized void applyEntry(RecordBatch entry) {
         state.applyEntry(entry.getBuffer(), entry.getPayloadOffset(), entry.getPayloadLength());
         index = entry.getIndex();
+        appliedIndex = index;
+        appliedTerm = entry.getTerm();
+    }
+
+    /** Returns whether {@code entry} of another log follows a different entry than the last applied one, at the same index. */
+    boolean conflictsWith(RecordBatch entry) {
+        return entry.getIndex() == appliedIndex + 1 && entry.getPreviousTerm() != appliedTerm;
     }
 
     private boolean readNextEntry() throws IOException {

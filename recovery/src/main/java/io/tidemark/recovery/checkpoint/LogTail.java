@@ -9,6 +9,7 @@ import io.tidemark.protocol.admin.Change;
 import io.tidemark.protocol.admin.GroupView;
 import io.tidemark.protocol.admin.LedgerRequest;
 import io.tidemark.protocol.admin.Page;
+import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.EventType;
 import io.tidemark.protocol.wire.FillReportDecoder;
@@ -117,9 +118,12 @@ final class LogTail {
         }
         replay.eventListener = (position, member, buffer, offset, length) -> addEvent(buffer, offset);
         try {
-            while (tail.reader.nextEntry()) {
-                if (tail.reader.getEntry().getIndex() > replay.getIndex()) {
-                    applyEntry(tail.reader.getEntry());
+            while (tail.reader.nextRecord()) {
+                RecordBatch entry = tail.reader.getEntry();
+                // An entry of another history would be unpacked with the wrong context, and corrupt the state.
+                Invariant.check(!replay.conflictsWith(entry), "the log continues the replayed one", entry.getIndex());
+                if (entry.getIndex() > replay.getIndex() && entry.getPayloadLength() > 0) {
+                    applyEntry(entry);
                 }
             }
         } catch (LostEntriesException | AssertionError error) {

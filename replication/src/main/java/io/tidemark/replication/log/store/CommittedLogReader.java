@@ -86,6 +86,10 @@ public final class CommittedLogReader {
         return snapshot.index();
     }
 
+    public long getSnapshotTerm() {
+        return snapshot.term();
+    }
+
     /** Returns the index at which reading ends. */
     public long getCommitIndex() {
         return commitIndex;

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -89,6 +90,30 @@ class CheckpointTest {
         assertThat(readLostFills(GATEWAY)).containsExactly(purchase);
         assertThat(readLostFills(ENGINE)).containsExactlyInAnyOrder(purchase, sale);
         assertThat(readLostFills(exchange.getLayout().getShardGroup(0))).containsExactlyInAnyOrder(purchase, sale);
+    }
+
+    /** B1080. One source has entries that the shard has lost, and the other has the later term that replaced them. */
+    @Test
+    void logOfAReplacedHistoryHidesNoFillOfTheLaterTerm() throws IOException {
+        SimulatedExchange common = startExchange();
+        SimulatedExchange diverged = startExchange();
+        int shardGroup = exchange.getLayout().getShardGroup(0);
+        for (SimulatedExchange cluster : List.of(exchange, diverged)) {
+            placeOrder(cluster, 0, Side.BUY, PRICE - 10 * Prices.ONE);
+            cluster.runFor(Duration.ofMillis(100));
+        }
+        diverged.getCluster().findLeader(shardGroup).orElseThrow().crashProcess();
+        diverged.runFor(Duration.ofSeconds(1));
+        exchange.runFor(Duration.ofSeconds(1));
+        enterTrades(exchange, /* tradeCount= */ 1, /* quantity= */ 1, PRICE);
+        enterTrades(diverged, /* tradeCount= */ 20, /* quantity= */ 2, PRICE - Prices.ONE);
+        List<StoredLog> shardLogs = Stream.of(exchange, diverged)
+                .flatMap(cluster -> listLogs(cluster, shardGroup).stream())
+                .toList();
+
+        assertThat(readShardFills(common, shardLogs))
+                .hasSize(40)
+                .isEqualTo(readShardFills(common, listLogs(diverged, shardGroup)));
     }
 
     /** B1002: the recovery's fence or its outage rejects such a command. */
@@ -160,6 +185,13 @@ class CheckpointTest {
                 .fills();
     }
 
+    /** The other groups have the logs of {@code cluster}. */
+    private List<LostFill> readShardFills(SimulatedExchange cluster, List<StoredLog> shardLogs) throws IOException {
+        int shardGroup = cluster.getLayout().getShardGroup(0);
+        return LostInterval.read(findCheckpoint(group -> group == shardGroup ? shardLogs : listLogs(cluster, group)))
+                .fills();
+    }
+
     private Checkpoint findCheckpoint(IntFunction<List<StoredLog>> logs) throws IOException {
         return Checkpoint.find(SiteLossCheck.createFactory(exchange), logs);
     }
@@ -174,6 +206,16 @@ class CheckpointTest {
         assertThat(cluster.executeRequest(
                         new SimulatedRequest.NewOrder(account, 1, 0, side, Effect.OPEN, 1, price, TimeInForce.DAY)))
                 .isEqualTo(Reason.NONE);
+    }
+
+    private static void enterTrades(SimulatedExchange cluster, int tradeCount, int quantity, long price) {
+        for (int orderId = 2; orderId < 2 + tradeCount; orderId++) {
+            for (Side side : List.of(Side.BUY, Side.SELL)) {
+                cluster.executeRequest(new SimulatedRequest.NewOrder(
+                        side == Side.BUY ? 0 : 1, orderId, 0, side, Effect.OPEN, quantity, price, TimeInForce.DAY));
+            }
+            cluster.runFor(Duration.ofMillis(50));
+        }
     }
 
     private static SimulatedExchange startExchange() {
