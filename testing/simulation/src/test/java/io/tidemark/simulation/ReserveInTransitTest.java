@@ -317,6 +317,19 @@ class ReserveInTransitTest {
 
             assertNoMarginCall();
         }
+
+        /** B673. The close fills before its cancel, and the gateway receives neither report. */
+        @Test
+        void holdCoversAFillThatTheGatewayLacks() {
+            runForMs(3_500);
+            exchange.getCluster().blockGroupLink(getEngineGroup(0), 0);
+            fillOrder(close, 500, "100");
+            runForMs(3_500);
+
+            spendFunds(1);
+
+            assertNoMarginCall();
+        }
     }
 
     private static Exchange createExchange(String equity, Consumer<CarriedPositions.Builder> positions) {

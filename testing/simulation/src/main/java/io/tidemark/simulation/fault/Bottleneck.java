@@ -34,8 +34,8 @@ enum Bottleneck {
     private static final long ORDER_COST_NS = SECONDS.toNanos(1) / ORDERS_PER_SECOND;
     private static final long REJECTION_COST_NS = ORDER_COST_NS / 10;
 
-    /** Enough for {@link #ORDERS_PER_SECOND} only if about 70% of them trade. */
-    static final int DISK_BYTES_PER_SECOND = 525_000;
+    /** About 4,400 traded orders. Enough for {@link #ORDERS_PER_SECOND} only if about 70% of them trade. */
+    static final int DISK_BYTES_PER_SECOND = 498_500;
 
     private static final int ENTRY_HEADER_BYTES = 22;
     private static final double PACKED_FRACTION = 0.385;
