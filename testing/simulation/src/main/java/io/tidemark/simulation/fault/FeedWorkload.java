@@ -4,6 +4,7 @@ import io.tidemark.marks.PriceProbes;
 import io.tidemark.protocol.admin.Command;
 import io.tidemark.protocol.admin.FeedMarks;
 import io.tidemark.protocol.admin.MarkSource;
+import io.tidemark.protocol.base.InvalidInputException;
 import io.tidemark.protocol.base.Invariant;
 import io.tidemark.protocol.wire.Reason;
 import io.tidemark.reference.ReferenceData;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,8 +118,22 @@ final class FeedWorkload {
             staleOrders.removeIf(call -> !call.isAnswered());
             lastPriceTimeNs =
                     start != null && start.isAnswered() ? cluster.getScheduler().nanoTime() : Long.MAX_VALUE;
-            exchange.sendFeedMarks(marks, Duration.ZERO);
-            cluster.addCount("batches of a feed", 1);
+            try {
+                exchange.sendFeedMarks(marks, Duration.ZERO);
+                cluster.addCount("batches of a feed", 1);
+            } catch (InvalidInputException refusal) {
+                // The prices follow the opening limits, which a command may have narrowed since.
+                if (marks.stream().allMatch(this::isWithinRangeAtEveryEngine)) {
+                    throw refusal;
+                }
+            }
         }
+    }
+
+    private boolean isWithinRangeAtEveryEngine(FeedMarks.Mark mark) {
+        return IntStream.range(0, exchange.getLayout().engineCount())
+                .mapToObj(engine -> exchange.getEngine(engine).getReferenceData())
+                .allMatch(data ->
+                        data.getContract(data.requireContract(mark.contract())).isWithinMarkRange(mark.price()));
     }
 }
