@@ -10,3 +10,6 @@ The fixes of B900 and B901 had been [rejected](b700-b705-closes-on-unfunded-rese
 A failover cancelled nothing at five phases of the probes' timer: the threshold leaves 0.7 s for an outage in the worst phase. A longer outage does cancel the orders that a member cannot fund at the daily limits.
 
 **Not covered.** A gateway that is down, or reaches neither the engine nor the shard, cannot cancel. Only the engine could stop such an order before the fence, and it would have to stop the funded ones too.
+
+**Seen afterwards.** An independent check of a client history (5800052f, three nodes, a machine at a load of 180) had one hedge order of 519 cancelled with `insufficient_funds` although its member was funded at the constant marks.
+One link of its gateway had been cut for 12 s. That fits the new threshold, but was not traced.
