@@ -31,7 +31,7 @@ Seed 414, tapes of 8 to 20 s, one run each. Only the headline was audited. Times
 | | `fix --rate 60000`, with 1 thread | 1,562 | 6,459 | 7,008 | 6 | 1.0, saturated | 0.02 |
 | | `fix --protocol java --clients 21` | No result within 80 s | | | | 10.0 | 0.00 |
 
-The [earlier figures](../docs/performance.md#variants) had another layout of the loops, another window and more stolen time, so the differences are not the gain of these changes alone.
+The [earlier figures](measurements-48039e76.md#variants) had another layout of the loops, another window and more stolen time, so the differences are not the gain of these changes alone.
 
 ## What stands in the way
 

@@ -92,7 +92,7 @@ nor a commit's waiting by what it waits for. The 90th percentile of threads is o
 
 ## After flow control and the leaders' loops
 
-The first three columns are runs of 60 s from [Performance](../docs/performance.md#results), the last two of 20 s on another machine. Stages are mean / p99 in ms. Threads are cores used / cores waited for in a run queue.
+The first three columns are runs of 60 s from [the measurements of 48039e76](measurements-48039e76.md), the last two of 20 s on another machine. Stages are mean / p99 in ms. Threads are cores used / cores waited for in a run queue.
 
 | | a3958151, seed 413 | 48039e76, seed 413 | 48039e76, seed 412 | b226cc04 | b226cc04, `--cores 27` |
 |---|---|---|---|---|---|
