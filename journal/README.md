@@ -134,3 +134,4 @@ Each file has one design decision: the problem, the options tried with their fig
 - [Measurements of 0.3.0 on separate machines](separate-machines.md)
 - [Measurements of releases 0.3.0 and 0.4.0](measurements-0.3.0-0.4.0.md)
 - [Measurements of 17cf54b4, an early commit of 0.5.0](measurements-17cf54b4.md)
+- [Measurements of 48039e76, an earlier commit of 0.5.0](measurements-48039e76.md)

@@ -1,6 +1,7 @@
 # What set the p99 of a minute
 
-A typical second had a p99 of 5 to 6 ms, but a run of 60 s had 18 to 214, and up to 157,000 rejects. Four changes brought it to 5 to 7, without a false reject to speak of.
+A typical second had a p99 of 5 to 6 ms, but a run of 60 s had 18 to 214, and up to 157,000 rejects. After four changes, three runs on one host had 5 to 7. **[Those of the release](../docs/performance.md#results), on another host, had 5.6 and 14.7, and 99 with 6 cores stolen.**
+The second of those stayed slow from 41 s on, untraced, so the stalls may only be rarer.
 All runs had 300,000 orders/s on a virtual 32-core AMD EPYC. A temporary build logged each slow sync, iteration, apply and safepoint, and could change a variant every 2 s. Times are in ms.
 
 ## The host's disk

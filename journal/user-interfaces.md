@@ -1,6 +1,6 @@
 # The speed of what users call
 
-The goal: 1,000 connections, TLS, FIX and `MemberClient` each within twice the p99 of the headline, which has one connection for each gateway. **Only TLS meets it.**
+The goal: 1,000 connections, TLS, FIX and `MemberClient` each within twice the p99 of the headline, which has one connection for each gateway. **Only TLS met it**, and [a later run](../docs/performance.md#variants) did not confirm that.
 
 ## What the profiles showed
 
