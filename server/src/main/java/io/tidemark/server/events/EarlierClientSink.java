@@ -6,18 +6,23 @@ import io.tidemark.protocol.wire.AccountEventDecoder;
 import io.tidemark.protocol.wire.AccountEventEncoder;
 import io.tidemark.protocol.wire.EventBatchDecoder;
 import io.tidemark.protocol.wire.EventType;
+import io.tidemark.protocol.wire.MessageHeaderEncoder;
 import io.tidemark.protocol.wire.Reason;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
 /**
  * Sends events to a client of release 0.4.0 or earlier, which fails on a later reason. It gets the fills of the desk's corrections without
- * a reason, and cancels and rejects with the nearest reason that it knows. It gets no notice of a move.
+ * a reason, and cancels and rejects with the nearest reason that it knows. It gets no notice of a move, and not the fields that it would skip.
  */
 public final class EarlierClientSink implements FrameSink {
     public static final int MAX_SCHEMA_VERSION = 4;
 
+    /** An event of that schema ends before its time. */
+    private static final int BLOCK_LENGTH = AccountEventDecoder.timeUsEncodingOffset();
+
     private final FrameSink sink;
+    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final ExpandableArrayBuffer copy = new ExpandableArrayBuffer();
     private final AccountEventDecoder decoder = new AccountEventDecoder();
 
@@ -39,9 +44,10 @@ public final class EarlierClientSink implements FrameSink {
         copy.putBytes(0, buffer, offset, copyLength);
         for (int start = copyLength; start < length; start += EventRing.EVENT_LENGTH) {
             if (Messages.getTemplateId(buffer, offset + start) == AccountEventDecoder.TEMPLATE_ID) {
-                copy.putBytes(copyLength, buffer, offset + start, EventRing.EVENT_LENGTH);
+                copy.putBytes(copyLength, buffer, offset + start, Messages.HEADER_LENGTH + BLOCK_LENGTH);
+                header.wrap(copy, copyLength).blockLength(BLOCK_LENGTH).version(MAX_SCHEMA_VERSION);
                 replaceReason(copyLength);
-                copyLength += EventRing.EVENT_LENGTH;
+                copyLength += Messages.HEADER_LENGTH + BLOCK_LENGTH;
             }
         }
         return sink.send(copy, 0, copyLength);
